@@ -16,9 +16,12 @@ import io.chainfs.protocol.AdminMethods;
 import io.chainfs.protocol.GroupMethods;
 import io.chainfs.protocol.MembershipMethods;
 import io.chainfs.protocol.NamespaceMethods;
+import io.chainfs.protocol.ObjectKeys;
+import io.chainfs.protocol.ObjectMethods;
 import io.chainfs.protocol.RpcMethod;
 import io.chainfs.protocol.message.AppendRequest;
 import io.chainfs.protocol.message.AwaitRecoveryRequest;
+import io.chainfs.protocol.message.ChangeObjectRequest;
 import io.chainfs.protocol.message.CheckFileRequest;
 import io.chainfs.protocol.message.CreateDirectoriesRequest;
 import io.chainfs.protocol.message.CreateRequest;
@@ -135,6 +138,22 @@ public final class MethodPolicies {
               forSubtrees(request -> List.of(request.getPath(), request.getDestination()))),
           declareNamespaceMethod(NamespaceMethods.PURGE_TRASH, COMMAND, PURGE_SCOPE),
           declareNamespaceMethod(NamespaceMethods.PURGE_OWN_TRASH, COMMAND, PURGE_SCOPE),
+          declareNamespaceMethod(
+              ObjectMethods.GET_OBJECT_STATUS, NONE, forSubtree(ObjectKeys::getPath)),
+          declareNamespaceMethod(
+              ObjectMethods.LIST_OBJECTS, NONE, forSubtree(ObjectKeys::getListedDirectory)),
+          new MethodPolicy<>(
+              ObjectMethods.CHANGE_OBJECT,
+              Server.CONFIRMED_LEADER,
+              COMMAND,
+              MAX_CONCAT_REQUEST_BYTES,
+              forSubtree((ChangeObjectRequest request) -> ObjectKeys.getPath(request.getName()))),
+          declareNamespaceMethod(ObjectMethods.LIST_UPLOADS, NONE, withoutPath()),
+          declareNamespaceMethod(ObjectMethods.LIST_PARTS, NONE, withoutPath()),
+          declareNamespaceMethod(ObjectMethods.CREATE_ACCESS_KEY, COMMAND, withoutPath()),
+          declareNamespaceMethod(ObjectMethods.DELETE_ACCESS_KEY, COMMAND, withoutPath()),
+          declareNamespaceMethod(ObjectMethods.LIST_ACCESS_KEYS, NONE, withoutPath()),
+          declareNamespaceMethod(ObjectMethods.GET_ACCESS_KEY, NONE, withoutPath()),
           declareNamespaceMethod(
               AdminMethods.CHECK_FILE, NONE, forSubtree(CheckFileRequest::getPath)),
           declareNamespaceMethod(

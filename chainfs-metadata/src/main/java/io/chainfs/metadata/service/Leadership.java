@@ -57,7 +57,8 @@ final class Leadership {
         afterOutage ? leader.awaitStorageNodes() : CompletableFuture.completedFuture(null);
     new NamespaceHandlers(context, state, leader).registerHandlers(nodesReady);
     maintenance =
-        new NamespaceMaintenance(context, state.getReader(), state.getEventReader().log());
+        new NamespaceMaintenance(
+            context, state.getReader(), state.getEventReader().log(), state.getObjectReader());
     watches = new WatchService(context, state.getEventReader());
     UpgradeHandler upgrades = new UpgradeHandler(context, dependencies);
     context.register(GroupMethods.UPGRADE, (peer, request) -> upgrades.handleUpgrade(request));

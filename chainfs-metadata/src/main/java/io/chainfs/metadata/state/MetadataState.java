@@ -27,6 +27,7 @@ import io.chainfs.metadata.state.namespace.DirectoryEntry;
 import io.chainfs.metadata.state.namespace.FilePath;
 import io.chainfs.metadata.state.namespace.ResolvedPath;
 import io.chainfs.metadata.state.query.NamespaceReader;
+import io.chainfs.metadata.state.query.ObjectReader;
 import io.chainfs.metadata.state.query.Prefetcher;
 import io.chainfs.metadata.state.replica.ReplicaIndex.DeletionBatch;
 import io.chainfs.metadata.state.replica.ReplicaIndex.IndexedReplica;
@@ -134,6 +135,10 @@ public final class MetadataState implements StateView {
 
   public Prefetcher getPrefetcher() {
     return prefetcher;
+  }
+
+  public ObjectReader getObjectReader() {
+    return new ObjectReader(tables);
   }
 
   public NamespaceReader getReader() {

@@ -54,7 +54,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Turns clients' calls into commands and queries, for one leadership. */
 public final class NamespaceHandlers {
-  private interface Query<Q, R> {
+  interface Query<Q, R> {
     R run(Caller caller, Q request) throws ChainFsException;
   }
 
@@ -176,6 +176,9 @@ public final class NamespaceHandlers {
         NamespaceMethods.PURGE_OWN_TRASH,
         (peer, request) -> purgeTrash(peer, request, /* ownOnly= */ true));
     registerQueryHandlers();
+    new ObjectHandlers(
+            context, state.getObjectReader(), queryBatcher, subtreeGuard, this::addOpenBlocks)
+        .registerHandlers();
   }
 
   private void registerQueryHandlers() {
@@ -222,9 +225,10 @@ public final class NamespaceHandlers {
   private ListDirectoryResponse listDirectory(Caller caller, ListDirectoryRequest request)
       throws ChainFsException {
     ListDirectoryResponse page = state.getReader().listDirectory(caller, request);
-    if (!request.getListOpenBlocks()) {
-      return page;
-    }
+    return request.getListOpenBlocks() ? addOpenBlocks(page) : page;
+  }
+
+  private ListDirectoryResponse addOpenBlocks(ListDirectoryResponse page) {
     ListDirectoryResponse.Builder response = page.toBuilder();
     int byteCount = page.getSerializedSize();
     for (FileInfo file : page.getEntriesList()) {
@@ -252,8 +256,7 @@ public final class NamespaceHandlers {
                     leader::isDegraded, block -> createToken(block, request.getLengthOnly())));
   }
 
-  private static <Q, R> CompletableFuture<R> runQuery(
-      Query<Q, R> query, PeerIdentity peer, Q request) {
+  static <Q, R> CompletableFuture<R> runQuery(Query<Q, R> query, PeerIdentity peer, Q request) {
     try {
       return CompletableFuture.completedFuture(query.run(Permissions.createCaller(peer), request));
     } catch (ChainFsException e) {
@@ -455,7 +458,7 @@ public final class NamespaceHandlers {
     return context.propose(command.build(), RequestClass.BULK);
   }
 
-  private static Command.Builder createCommand(PeerIdentity peer, CallId call) {
+  static Command.Builder createCommand(PeerIdentity peer, CallId call) {
     return Command.newBuilder().setCall(call).setCaller(Permissions.createCaller(peer));
   }
 

@@ -13,6 +13,7 @@ import io.chainfs.metadata.service.runtime.ServiceSettings;
 import io.chainfs.metadata.state.StateView;
 import io.chainfs.metadata.state.event.EventLog;
 import io.chainfs.metadata.state.query.NamespaceReader;
+import io.chainfs.metadata.state.query.ObjectReader;
 import io.chainfs.metadata.state.query.RetentionScan;
 import io.chainfs.metadata.state.store.Counters;
 import io.chainfs.protocol.message.Empty;
@@ -45,7 +46,8 @@ public final class NamespaceMaintenance {
   private long clockCheckIndex = -1;
   private boolean closed;
 
-  public NamespaceMaintenance(LeadershipContext context, NamespaceReader reader, EventLog events) {
+  public NamespaceMaintenance(
+      LeadershipContext context, NamespaceReader reader, EventLog events, ObjectReader objects) {
     this.context = context;
     this.reader = reader;
     interval = context.getSettings().get(ServiceSettings.EXPIRY_INTERVAL);
@@ -57,6 +59,7 @@ public final class NamespaceMaintenance {
             new Job(this::expireTrash),
             new Job(this::expireFiles),
             new Job(() -> expireEvents(events)),
+            new Job(() -> expireUploads(objects)),
             new Job(this::advanceClock));
   }
 
@@ -101,6 +104,14 @@ public final class NamespaceMaintenance {
                 events.hasExpiredRecords(limits, EventLog.EXPIRY_STEP_SIZE)
                     ? Duration.ZERO
                     : interval);
+  }
+
+  private CompletableFuture<Duration> expireUploads(ObjectReader objects) {
+    long retentionMillis = context.getSettings().get(ServiceSettings.UPLOAD_RETENTION).toMillis();
+    return objects.hasExpiredUploads(retentionMillis)
+        ? proposeCommand(Command.newBuilder().setExpireUploads(retentionMillis))
+            .thenApply(result -> Duration.ZERO)
+        : completedFuture(interval);
   }
 
   private CompletableFuture<Duration> expireFiles() {

@@ -34,6 +34,11 @@ public final class ServiceSettings {
               "The size of the stored events, beyond which the oldest expire.")
           .withRange("4KiB", "1TiB");
 
+  public static final Setting<Duration> UPLOAD_RETENTION =
+      Setting.ofDuration(
+              "upload.retention", "7d", "The age at which an S3 multipart upload is aborted.")
+          .withRange("1s", "3650d");
+
   public static final Setting<Duration> EXPIRY_INTERVAL =
       Setting.ofDuration(
               "expiry.interval",
@@ -47,6 +52,7 @@ public final class ServiceSettings {
           TRASH_RETENTION,
           WATCH_RETENTION,
           WATCH_RETENTION_SIZE,
+          UPLOAD_RETENTION,
           EXPIRY_INTERVAL,
           CACHE_RECORDS);
 

@@ -25,6 +25,8 @@ public final class CommandDispatcher {
   private final RetentionCommands retention;
   private final RecoveryCommands recovery;
   private final NodeCommands nodes;
+  private final UploadCommands uploads;
+  private final ObjectCommands objects;
 
   public CommandDispatcher(Tables tables, Reclaimer reclaimer) {
     this.tables = tables;
@@ -39,6 +41,8 @@ public final class CommandDispatcher {
     retention = new RetentionCommands(tables, trash, reclaimer);
     recovery = new RecoveryCommands(tables, writers, reclaimer);
     nodes = new NodeCommands(tables, replicas);
+    uploads = new UploadCommands(tables, namespace, reclaimer);
+    objects = new ObjectCommands(tables, namespace, stagedAppends, uploads);
   }
 
   public List<CommandResult> applyCommands(LogEntry entry) {
@@ -124,6 +128,12 @@ public final class CommandDispatcher {
           VisibleLengths.recordLength(tables.blocks, command.getRecordVisibleLength());
       case TRUNCATE -> extents.truncateFile(caller, command.getTruncate(), timeMillis);
       case CONCAT -> extents.concatFiles(caller, command.getConcat(), timeMillis);
+      case CHANGE_OBJECT ->
+          result.setObject(objects.changeObject(caller, command.getChangeObject(), timeMillis));
+      case EXPIRE_UPLOADS -> uploads.expireUploads(command.getExpireUploads());
+      case CREATE_ACCESS_KEY -> tables.accessKeys.addKey(command.getCreateAccessKey(), timeMillis);
+      case DELETE_ACCESS_KEY ->
+          tables.accessKeys.removeKey(command.getDeleteAccessKey().getAccessKeyId());
       case SET_QUOTA -> tables.quotas.setQuota(caller, command.getSetQuota());
       case SET_RETENTION -> retention.setRetention(caller, command.getSetRetention(), timeMillis);
       case EXPIRE_FILES -> retention.expireFiles(command.getExpireFiles(), timeMillis);

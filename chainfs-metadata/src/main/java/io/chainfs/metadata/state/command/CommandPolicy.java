@@ -2,6 +2,8 @@ package io.chainfs.metadata.state.command;
 
 import com.google.protobuf.Message;
 import io.chainfs.metadata.message.Command;
+import io.chainfs.protocol.ObjectKeys;
+import io.chainfs.protocol.message.ChangeObjectRequest;
 import io.chainfs.protocol.message.CreateRequest;
 import io.chainfs.protocol.message.Empty;
 import io.chainfs.protocol.message.PathRequest;
@@ -87,12 +89,17 @@ public record CommandPolicy(
               command.getRestoreTrash(),
               TreeChange.ANY,
               command.getRestoreTrash().getDestination());
+      case CHANGE_OBJECT -> describeObjectChange(command.getChangeObject());
+      case CREATE_ACCESS_KEY ->
+          describe("CreateAccessKey", command.getCreateAccessKey(), TreeChange.NONE);
+      case DELETE_ACCESS_KEY ->
+          describe("DeleteAccessKey", command.getDeleteAccessKey(), TreeChange.NONE);
       case START_RECOVERY ->
           command.getStartRecovery().hasPath()
               ? describePath("RecoverLease", TreeChange.NONE, command.getStartRecovery().getPath())
               : WITHOUT_PATH;
       // These write an audit record for each entry that they remove.
-      case PURGE_TRASH, EXPIRE_TRASH, EXPIRE_FILES -> WITHOUT_PATH;
+      case PURGE_TRASH, EXPIRE_TRASH, EXPIRE_FILES, EXPIRE_UPLOADS -> WITHOUT_PATH;
       case ALLOCATE_PIPELINE,
           COMMIT,
           COUNT_USAGE,
@@ -131,6 +138,20 @@ public record CommandPolicy(
 
   private static CommandPolicy describeCreation(String auditName, CreateRequest request) {
     return describe(auditName, request, TreeChange.ADDS_OWN_ENTRY, request.getPath());
+  }
+
+  private static CommandPolicy describeObjectChange(ChangeObjectRequest request) {
+    String path = ObjectKeys.getPath(request.getName());
+    return switch (request.getChange()) {
+      case PUT_OBJECT -> describePath("PutObject", TreeChange.ANY, path);
+      case PUT_DIRECTORY -> describePath("PutObject", TreeChange.ADDS_OWN_ENTRY, path);
+      case DELETE_OBJECT -> describePath("DeleteObject", TreeChange.NONE, path);
+      case START_UPLOAD -> describePath("CreateMultipartUpload", TreeChange.NONE, path);
+      case PUT_PART -> describePath("UploadPart", TreeChange.NONE, path);
+      case COMPLETE_UPLOAD -> describePath("CompleteMultipartUpload", TreeChange.ANY, path);
+      case ABORT_UPLOAD -> describePath("AbortMultipartUpload", TreeChange.NONE, path);
+      case CHANGE_UNSPECIFIED, UNRECOGNIZED -> WITHOUT_PATH;
+    };
   }
 
   private static CommandPolicy describePath(String auditName, TreeChange change, String path) {

@@ -86,11 +86,12 @@ public final class ExtentCommands {
   }
 
   private void storeFile(ResolvedPath resolved, Inode file, EventType eventType, long timeMillis) {
+    Inode edited = Namespace.countEdit(file, tables.counters);
     namespace.updateInode(
         resolved.getLastEntry(),
         tables
             .counters
-            .recordModification(file.toBuilder().clearWriterId().clearWriterOrigin(), timeMillis)
+            .recordModification(edited.toBuilder().clearWriterId().clearWriterOrigin(), timeMillis)
             .build());
     tables.events.recordChange(eventType, file.getFileId(), timeMillis);
   }

@@ -39,7 +39,7 @@ import java.util.Locale;
 
 /** Commands that change the directory tree. Each validates completely before its first write. */
 public final class NamespaceCommands {
-  private static final int DEFAULT_FILE_MODE = 0644;
+  static final int DEFAULT_FILE_MODE = 0644;
   private static final int MAX_MODE = 07777;
 
   /** The owner can always create entries in an implicitly created ancestor. */
@@ -185,7 +185,11 @@ public final class NamespaceCommands {
       tables.leases.checkNoLaterWriter(resolved, append.getMaxStamp());
     }
     tables.leases.checkCapacity();
-    Inode stored = tables.writerRecords.storeWriterId(resolved.getLastEntry(), writerId);
+    Inode stored =
+        Namespace.countEdit(tables.writerRecords.assignWriter(file, writerId), tables.counters);
+    if (!stored.equals(file)) {
+      namespace.updateInode(resolved.getLastEntry(), stored);
+    }
     tables.events.recordChange(EVENT_APPEND, file.getFileId(), timeMillis);
     return writers.grantLease(
         command,
@@ -357,6 +361,9 @@ public final class NamespaceCommands {
     if (request.hasAccessTimeMillis()) {
       inode.setAccessTimeMillis(request.getAccessTimeMillis());
     }
+    if (request.hasOriginTag() && tables.counters.getFeatureLevel().recordsOriginTags()) {
+      inode.setOriginTag(request.getOriginTag());
+    }
     Permissions.checkSetAttributes(caller, entry.inode(), request, resolved.path());
     // An earlier modification time makes retention delete the file.
     if (tables.counters.getFeatureLevel().protectsFilesFromRetention()
@@ -386,7 +393,7 @@ public final class NamespaceCommands {
     return resolved;
   }
 
-  private void checkReplacement(Caller caller, ResolvedPath resolved, boolean overwrite)
+  void checkReplacement(Caller caller, ResolvedPath resolved, boolean overwrite)
       throws ChainFsException {
     if (!overwrite) {
       resolved.checkAbsent();
@@ -444,7 +451,7 @@ public final class NamespaceCommands {
     }
   }
 
-  private static int countMissingEntries(ResolvedPath resolved) {
+  static int countMissingEntries(ResolvedPath resolved) {
     return resolved.path().getDepth() - resolved.getExistingDepth();
   }
 
@@ -453,13 +460,13 @@ public final class NamespaceCommands {
     return mode;
   }
 
-  private void deleteEntry(ResolvedPath resolved, long timeMillis) throws ChainFsException {
+  void deleteEntry(ResolvedPath resolved, long timeMillis) throws ChainFsException {
     tables.unlinkDeletedEntry(resolved, timeMillis);
     reclaimer.releaseInode(resolved.getLastEntry().inode());
   }
 
   /** Creates the missing directories below {@code ancestor} and returns the path's parent. */
-  private DirectoryEntry createAncestors(
+  DirectoryEntry createAncestors(
       Caller caller, ResolvedPath resolved, DirectoryEntry ancestor, int mode, long timeMillis) {
     DirectoryEntry parent = ancestor;
     List<String> names = resolved.path().names();
@@ -479,8 +486,7 @@ public final class NamespaceCommands {
     return created;
   }
 
-  private Inode.Builder createInode(
-      Caller caller, DirectoryEntry parent, int mode, long timeMillis) {
+  Inode.Builder createInode(Caller caller, DirectoryEntry parent, int mode, long timeMillis) {
     return Inode.newBuilder()
         .setFileId(tables.counters.issueFileId())
         .setMode(mode)

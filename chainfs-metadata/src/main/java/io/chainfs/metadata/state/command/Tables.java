@@ -23,6 +23,8 @@ import io.chainfs.metadata.state.namespace.Namespace;
 import io.chainfs.metadata.state.namespace.ResolvedPath;
 import io.chainfs.metadata.state.namespace.UsageTable;
 import io.chainfs.metadata.state.node.NodeTable;
+import io.chainfs.metadata.state.object.AccessKeyTable;
+import io.chainfs.metadata.state.object.UploadTable;
 import io.chainfs.metadata.state.replica.RepairIndex;
 import io.chainfs.metadata.state.replica.ReplicaIndex;
 import io.chainfs.metadata.state.store.Counters;
@@ -53,6 +55,8 @@ public final class Tables {
   public final RevokedBlocks revokedBlocks;
   public final EventRecorder events;
   public final EventReader eventReader;
+  public final UploadTable uploads;
+  public final AccessKeyTable accessKeys;
 
   public Tables(KeyValueStore store, int cacheCapacity) {
     records = new RecordStore(store, cacheCapacity);
@@ -76,6 +80,8 @@ public final class Tables {
     revokedBlocks = new RevokedBlocks(records, counters, unfencedDeletions);
     events = new EventRecorder(new EventLog(records, counters), namespace, leases, counters);
     eventReader = new EventReader(events.log(), namespace, counters);
+    uploads = new UploadTable(records, usage, counters);
+    accessKeys = new AccessKeyTable(records);
   }
 
   /** Takes an existing path other than the root out of the live tree, other than by a rename. */

@@ -198,12 +198,38 @@ public final class LeaseTable {
             .toList();
     for (long fileId : fileIds) {
       OpenFile file = requireNonNull(files.get(fileId));
-      OpenFile moved = file.toBuilder().setStaging(resolveStaging(file.getStaging())).build();
-      removeDestination(file);
-      updateFile(moved);
-      tree.moveStagedFile(fileId, moved.getStaging().getDirectoryId());
-      addDestination(moved);
+      moveStagedFile(file, resolveStaging(file.getStaging()));
     }
+  }
+
+  /** Reverses {@link #attachStagedFiles}, so that the files outlast the directory's removal. */
+  public void detachStagedFiles(DirectoryEntry directory) {
+    List<OpenFile> stagedFiles =
+        stagedFileIds
+            .subMap(
+                new Destination(directory.getFileId(), ""),
+                new Destination(directory.getFileId() + 1, ""))
+            .values()
+            .stream()
+            .flatMap(Set::stream)
+            .map(fileId -> requireNonNull(files.get(fileId)))
+            .toList();
+    for (OpenFile file : stagedFiles) {
+      moveStagedFile(
+          file,
+          file.getStaging().toBuilder()
+              .setDirectoryId(directory.parentId())
+              .setName(directory.name() + "/" + file.getStaging().getName())
+              .build());
+    }
+  }
+
+  private void moveStagedFile(OpenFile file, Staging staging) {
+    OpenFile moved = file.toBuilder().setStaging(staging).build();
+    removeDestination(file);
+    updateFile(moved);
+    tree.moveStagedFile(file.getFileId(), staging.getDirectoryId());
+    addDestination(moved);
   }
 
   /** Descends through the directories of the relative path that exist. */

@@ -95,19 +95,31 @@ public final class Quotas {
           addedEntries += countEntries(movedUsage);
         }
       }
-      QuotaLimits quota = usage.getQuota();
-      long reservedBytes = getReservedBytes(directoryId) - releasedBytes;
-      if (addedBytes > 0
-          && quota.hasMaxBytes()
-          && countStoredBytes(usage) + reservedBytes + addedBytes > quota.getMaxBytes()) {
-        throw createByteError(directoryId, 0, reservedBytes, destination.path());
-      }
-      if (addedEntries > 0
-          && quota.hasMaxEntries()
-          && countEntries(usage) + addedEntries > quota.getMaxEntries()) {
-        throw createError(
-            directoryId, countEntries(usage), quota.getMaxEntries(), "entries", destination.path());
-      }
+      checkDirectory(directoryId, destination.path(), addedBytes, addedEntries, releasedBytes);
+    }
+  }
+
+  /** Checks the quota of one ancestor of {@code destination}. */
+  public void checkDirectory(
+      long directoryId,
+      FilePath destination,
+      long addedBytes,
+      long addedEntries,
+      long releasedBytes)
+      throws ChainFsException {
+    UsageRecord usage = usageTable.getUsageBelow(directoryId);
+    QuotaLimits quota = usage.getQuota();
+    long reservedBytes = getReservedBytes(directoryId) - releasedBytes;
+    if (addedBytes > 0
+        && quota.hasMaxBytes()
+        && countStoredBytes(usage) + reservedBytes + addedBytes > quota.getMaxBytes()) {
+      throw createByteError(directoryId, 0, reservedBytes, destination);
+    }
+    if (addedEntries > 0
+        && quota.hasMaxEntries()
+        && countChargedEntries(usage) + addedEntries > quota.getMaxEntries()) {
+      throw createError(
+          directoryId, countChargedEntries(usage), quota.getMaxEntries(), "entries", destination);
     }
   }
 
@@ -180,11 +192,15 @@ public final class Quotas {
   }
 
   private static long countStoredBytes(UsageRecord usage) {
-    return usage.getSealedLength() + usage.getTrashBytes();
+    return usage.getSealedLength() + usage.getTrashBytes() + usage.getUploadBytes();
   }
 
   private static long countEntries(UsageRecord usage) {
     return usage.getFileCount() + usage.getDirectoryCount();
+  }
+
+  private static long countChargedEntries(UsageRecord usage) {
+    return countEntries(usage) + usage.getUploadEntryCount();
   }
 
   private ChainFsException createByteError(
@@ -201,6 +217,11 @@ public final class Quotas {
               Locale.ROOT,
               "; %d of them are in the trash, which 'chainfs trash empty' frees",
               usage.getTrashBytes()));
+    }
+    if (usage.getUploadBytes() > 0) {
+      unit.append(
+          String.format(
+              Locale.ROOT, "; %d of them are in multipart uploads", usage.getUploadBytes()));
     }
     return createError(
         directoryId,

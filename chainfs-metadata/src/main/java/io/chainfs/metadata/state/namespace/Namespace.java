@@ -12,6 +12,7 @@ import io.chainfs.metadata.state.store.RecordStore;
 import io.chainfs.metadata.state.store.Table;
 import io.chainfs.protocol.ChainFsException;
 import io.chainfs.protocol.message.FileInfo;
+import io.chainfs.protocol.message.ObjectAttributes;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -59,13 +60,28 @@ public final class Namespace {
         .setOpen(open)
         .setSuspended(!open && counters.isSuspended(inode))
         .setTruncationCount(counters.getTruncationCount(inode))
+        .setOriginTag(inode.getOriginTag())
         .setBlockSize(inode.getBlockSize())
         .setModificationTimeMillis(inode.getModificationTimeMillis())
         .setAccessTimeMillis(inode.getAccessTimeMillis())
         .setOwner(inode.getOwner())
         .setGroup(inode.getGroup())
         .setMode(inode.getMode())
+        .setEditCount(inode.getEditCount())
         .build();
+  }
+
+  /** Returns {@code file} as it must be stored before its content can change. */
+  public static Inode countEdit(Inode file, Counters counters) {
+    if (!counters.getFeatureLevel().countsEdits()) {
+      return file;
+    }
+    Inode.Builder edited = file.toBuilder().setEditCount(file.getEditCount() + 1);
+    if (file.hasObject()) {
+      edited.setObject(
+          ObjectAttributes.newBuilder().addAllHeaders(file.getObject().getHeadersList()));
+    }
+    return edited.build();
   }
 
   /** Looks up as much of the path as exists, with execute access to each searched directory. */

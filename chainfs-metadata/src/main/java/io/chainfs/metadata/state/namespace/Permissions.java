@@ -94,7 +94,7 @@ public final class Permissions {
       return;
     }
     if (!actsAsOwner(caller, inode)) {
-      if (request.hasMode() || request.hasOwner() || request.hasGroup()) {
+      if (request.hasMode() || request.hasOwner() || request.hasGroup() || request.hasOriginTag()) {
         throw createDenial(caller, path, "is not the owner");
       }
       checkAccess(caller, inode, WRITE, path);

@@ -142,11 +142,12 @@ public final class NamespaceReader {
         extents.addAll(openExtents);
       }
     }
+    FileInfo info = createFileInfo(resolved.path().toString(), file);
+    if (file.hasObject() && !request.getLengthOnly()) {
+      info = info.toBuilder().setObject(file.getObject()).build();
+    }
     return createBlockPage(
-        LocateBlocksResponse.newBuilder()
-            .setFile(createFileInfo(resolved.path().toString(), file))
-            .setHasMore(hasMore),
-        extents);
+        LocateBlocksResponse.newBuilder().setFile(info).setHasMore(hasMore), extents);
   }
 
   /** Returns the open blocks of an entry of a listing from the same state. */
@@ -200,7 +201,9 @@ public final class NamespaceReader {
             .setSealedLength(usage.getSealedLength())
             .setFileCount(usage.getFileCount())
             .setDirectoryCount(usage.getDirectoryCount())
-            .setReservedBytes(tables.leases.getTree().getUsage(inode.getFileId()).reservedBytes())
+            .setReservedBytes(
+                tables.leases.getTree().getUsage(inode.getFileId()).reservedBytes()
+                    + usage.getUploadBytes())
             .setTrashBytes(usage.getTrashBytes())
             .setInternalMoveCount(usage.getInternalMoveCount())
             .setInternalConcatCount(usage.getInternalConcatCount())
@@ -465,7 +468,7 @@ public final class NamespaceReader {
     return file;
   }
 
-  private static int getPageSize(int limit) throws ChainFsException {
+  static int getPageSize(int limit) throws ChainFsException {
     Arguments.checkRange("limit", limit, 0, Integer.MAX_VALUE);
     return limit == 0 ? Limits.MAX_PAGE_ENTRIES : Math.min(limit, Limits.MAX_PAGE_ENTRIES);
   }

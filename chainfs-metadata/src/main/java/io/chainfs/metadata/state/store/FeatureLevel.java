@@ -41,6 +41,7 @@ public enum FeatureLevel {
   public static FeatureLevel getRequiredLevel(Command command) {
     return switch (command.getOperationCase()) {
       case APPEND_STAGED, EXPIRE_EVENTS, SET_STANDBY, UPDATE_REPLICATION -> LEVEL_5;
+      case CHANGE_OBJECT, EXPIRE_UPLOADS, CREATE_ACCESS_KEY, DELETE_ACCESS_KEY -> LEVEL_5;
       case APPEND -> command.getAppend().hasMaxStamp() ? LEVEL_5 : LEVEL_1;
       case START_RECOVERY -> command.getStartRecovery().hasMaxStamp() ? LEVEL_5 : LEVEL_1;
       default -> LEVEL_1;
@@ -177,6 +178,11 @@ public enum FeatureLevel {
     return isAtLeast(LEVEL_5);
   }
 
+  /** An append or an edit increments {@code Inode.edit_count}. */
+  public boolean countsEdits() {
+    return isAtLeast(LEVEL_5);
+  }
+
   /** A command honors {@code CallId.preconditions}. */
   public boolean checksPreconditions() {
     return isAtLeast(LEVEL_5);
@@ -199,6 +205,11 @@ public enum FeatureLevel {
 
   /** The tombstone of a removed node has its address and directories. */
   public boolean recordsVacatedLocations() {
+    return isAtLeast(LEVEL_5);
+  }
+
+  /** An inode stores {@code SetAttributesRequest.origin_tag}. */
+  public boolean recordsOriginTags() {
     return isAtLeast(LEVEL_5);
   }
 

@@ -20,10 +20,13 @@ import io.chainfs.metadata.message.Revocation;
 import io.chainfs.metadata.message.StateSummary;
 import io.chainfs.metadata.message.TrashRecord;
 import io.chainfs.metadata.message.UnfencedDeletion;
+import io.chainfs.metadata.message.UploadRecord;
 import io.chainfs.metadata.message.UsageRecord;
 import io.chainfs.metadata.message.UsageScan;
+import io.chainfs.protocol.message.AccessKey;
 import io.chainfs.protocol.message.Empty;
 import io.chainfs.protocol.message.RetentionRule;
+import io.chainfs.protocol.message.UploadInfo;
 
 /**
  * A key range of the store with values of type {@code M}. docs/metadata.md lists the keys.
@@ -79,6 +82,12 @@ public record Table<M extends MessageLite>(
       new Table<>('h', Int64Record.class, Int64Record.parser(), false);
   public static final Table<EventRecord> EVENTS =
       new Table<>('e', EventRecord.class, EventRecord.parser(), false);
+  public static final Table<UploadRecord> UPLOADS =
+      new Table<>('m', UploadRecord.class, UploadRecord.parser(), false);
+  public static final Table<UploadInfo> UPLOAD_INDEX =
+      new Table<>('M', UploadInfo.class, UploadInfo.parser(), false);
+  public static final Table<AccessKey> ACCESS_KEYS =
+      new Table<>('k', AccessKey.class, AccessKey.parser(), false);
   public static final Table<ClientRecord> CLIENTS =
       new Table<>('C', ClientRecord.class, ClientRecord.parser(), true);
   public static final Table<CommandResult> CALL_RESULTS =

@@ -1,0 +1,228 @@
+package io.chainfs.metadata.state.command;
+
+import static java.util.Objects.requireNonNull;
+
+import io.chainfs.metadata.message.Caller;
+import io.chainfs.metadata.message.Inode;
+import io.chainfs.metadata.message.OpenFile;
+import io.chainfs.metadata.state.namespace.DirectoryEntry;
+import io.chainfs.metadata.state.namespace.FilePath;
+import io.chainfs.metadata.state.namespace.Namespace;
+import io.chainfs.metadata.state.namespace.Permissions;
+import io.chainfs.metadata.state.namespace.ResolvedPath;
+import io.chainfs.metadata.state.object.ObjectPath;
+import io.chainfs.metadata.state.store.Arguments;
+import io.chainfs.protocol.ChainFsException;
+import io.chainfs.protocol.ObjectKeys;
+import io.chainfs.protocol.message.ChangeObjectRequest;
+import io.chainfs.protocol.message.CreateDirectoriesRequest;
+import io.chainfs.protocol.message.DeleteRequest;
+import io.chainfs.protocol.message.ErrorCode;
+import io.chainfs.protocol.message.FileInfo;
+import io.chainfs.protocol.message.ObjectAttributes;
+import io.chainfs.protocol.message.PublishRequest;
+import io.chainfs.protocol.message.QuotaLimits;
+
+/** The mutations of the S3 endpoint. Each validates completely before its first write. */
+final class ObjectCommands {
+  private static final int MAX_ATTRIBUTE_BYTES = 16 << 10;
+  private static final int GROUP_WRITE_BIT = 0020;
+
+  private final Tables tables;
+  private final Namespace namespace;
+  private final NamespaceCommands commands;
+  private final StagedAppendCommands stagedAppends;
+  private final UploadCommands uploads;
+
+  ObjectCommands(
+      Tables tables,
+      NamespaceCommands commands,
+      StagedAppendCommands stagedAppends,
+      UploadCommands uploads) {
+    this.tables = tables;
+    namespace = tables.namespace;
+    this.commands = commands;
+    this.stagedAppends = stagedAppends;
+    this.uploads = uploads;
+  }
+
+  FileInfo changeObject(Caller caller, ChangeObjectRequest request, long timeMillis)
+      throws ChainFsException {
+    Arguments.checkLimit(
+        "attribute size in bytes",
+        request.getAttributes().getSerializedSize(),
+        MAX_ATTRIBUTE_BYTES);
+    ObjectPath object = ObjectPath.resolve(namespace, caller, request.getName());
+    checkCondition(caller, object, request);
+    Inode inode =
+        switch (request.getChange()) {
+          case PUT_OBJECT -> putObject(caller, object, request, timeMillis);
+          case PUT_DIRECTORY -> putDirectory(caller, object, request.getAttributes(), timeMillis);
+          case DELETE_OBJECT -> {
+            deleteObject(caller, object, timeMillis);
+            yield Inode.getDefaultInstance();
+          }
+          case START_UPLOAD -> uploads.startUpload(caller, object, request, timeMillis);
+          case PUT_PART -> uploads.putPart(caller, object, request, timeMillis);
+          case COMPLETE_UPLOAD -> uploads.completeUpload(caller, object, request, timeMillis);
+          case ABORT_UPLOAD -> {
+            uploads.releaseUpload(
+                tables.uploads.requireUpload(caller, object, request.getUploadId()));
+            yield Inode.getDefaultInstance();
+          }
+          case CHANGE_UNSPECIFIED, UNRECOGNIZED ->
+              throw new ChainFsException(
+                  ErrorCode.INVALID_ARGUMENT, "unknown change=" + request.getChangeValue());
+        };
+    return describeInode(inode);
+  }
+
+  /** Omits the headers, because the retry cache stores the result. */
+  private FileInfo describeInode(Inode inode) {
+    return Namespace.createFileInfo("", inode, /* open= */ false, tables.counters).toBuilder()
+        .setObject(ObjectAttributes.newBuilder().setEtag(inode.getObject().getEtag()))
+        .build();
+  }
+
+  private void checkCondition(Caller caller, ObjectPath object, ChangeObjectRequest request)
+      throws ChainFsException {
+    FilePath path = object.resolved().path();
+    if (request.getExpectAbsent() && object.exists()) {
+      throw new ChainFsException(ErrorCode.PRECONDITION_FAILED, "the object exists: " + path);
+    }
+    boolean deletesNothing =
+        request.getChange() == ChangeObjectRequest.Change.DELETE_OBJECT && !object.exists();
+    if (!request.hasExpectedEtag() || deletesNothing) {
+      return;
+    }
+    Inode inode = object.requireObject();
+    if (request.getExpectedEtag().equals("*")) {
+      return;
+    }
+    Permissions.checkAccess(caller, inode, Permissions.READ, path);
+    // The length of an open file is unknown here. A staged append leaves it unchanged.
+    if (tables.leases.isOpen(inode.getFileId())) {
+      tables.leases.checkClosed(object.resolved());
+    }
+    String etag = ObjectKeys.getEtag(describeInode(inode), inode.getSealedLength());
+    if (!etag.equals(request.getExpectedEtag())) {
+      throw new ChainFsException(ErrorCode.PRECONDITION_FAILED, path + " has etag=" + etag);
+    }
+  }
+
+  private Inode putObject(
+      Caller caller, ObjectPath object, ChangeObjectRequest request, long timeMillis)
+      throws ChainFsException {
+    OpenFile file = uploads.requireFinishedFile(caller, request);
+    if (file.getStaging().getAppend()) {
+      long targetId = file.getStaging().getDirectoryId();
+      if (object.requireObject().getFileId() != targetId) {
+        throw new ChainFsException(
+            ErrorCode.LEASE_LOST, "lease lost: the file was renamed during the append");
+      }
+      stagedAppends.publishAppend(file, timeMillis);
+      return requireNonNull(namespace.findEntry(targetId)).inode();
+    }
+    PublishRequest publication =
+        PublishRequest.newBuilder()
+            .setPath(ObjectKeys.getPath(request.getName()))
+            .setKeepAttributes(true)
+            .build();
+    commands.publishFile(caller, file, publication, timeMillis);
+    return storeAttributes(tables.getEntry(file), request.getAttributes());
+  }
+
+  private Inode putDirectory(
+      Caller caller, ObjectPath object, ObjectAttributes attributes, long timeMillis)
+      throws ChainFsException {
+    ResolvedPath resolved = object.resolved();
+    Inode deepest = resolved.getLastEntry().inode();
+    Permissions.checkAccess(caller, deepest, Permissions.WRITE, resolved.path());
+    commands.createDirectories(
+        caller,
+        CreateDirectoriesRequest.newBuilder()
+            .setPath(resolved.path().toString())
+            .setMode(deriveDirectoryMode(deepest))
+            .build(),
+        timeMillis);
+    ResolvedPath created =
+        namespace.resolvePath(Caller.getDefaultInstance(), resolved.path().toString());
+    return storeAttributes(created.getLastEntry(), attributes);
+  }
+
+  private Inode storeAttributes(DirectoryEntry entry, ObjectAttributes attributes) {
+    Inode inode = entry.inode().toBuilder().setObject(attributes).build();
+    namespace.updateInode(entry, inode);
+    return inode;
+  }
+
+  private void deleteObject(Caller caller, ObjectPath object, long timeMillis)
+      throws ChainFsException {
+    if (!object.exists()) {
+      return;
+    }
+    ResolvedPath resolved = object.resolved();
+    DirectoryEntry entry = resolved.getLastEntry();
+    resolved.checkUnlink(caller);
+    if (entry.inode().getChildCount() > 0) {
+      namespace.updateInode(entry, entry.inode().toBuilder().clearObject().build());
+      return;
+    }
+    int lastDepth = resolved.getExistingDepth();
+    int firstDepth = lastDepth;
+    while (firstDepth - 1 > object.bucketDepth()
+        && isImplicit(caller, getAncestor(resolved, firstDepth - 1))) {
+      firstDepth--;
+    }
+    // A running upload to another key creates these directories again when it is published.
+    for (int depth = lastDepth; depth >= firstDepth; depth--) {
+      if (resolved.entries().get(depth).isDirectory()) {
+        tables.leases.detachStagedFiles(resolved.entries().get(depth));
+      }
+    }
+    // One deletion covers a writer's ancestors too, so that none appears absent before the fence.
+    boolean hasWriter = tables.leases.getTree().containsInode(entry.getFileId());
+    for (int depth = hasWriter ? firstDepth : lastDepth; depth >= firstDepth; depth--) {
+      String path = getAncestor(resolved, depth).path().toString();
+      commands.deletePath(
+          caller, DeleteRequest.newBuilder().setPath(path).setRecursive(true).build(), timeMillis);
+    }
+  }
+
+  /** Returns whether the directory has one child, and nothing that an upload would not restore. */
+  private boolean isImplicit(Caller caller, ResolvedPath resolved) throws ChainFsException {
+    Inode directory = resolved.getLastEntry().inode();
+    Inode parent = resolved.requireParent().inode();
+    boolean ownerIsIrrelevant =
+        directory.getOwner().equals(caller.getUser())
+            || directory.getOwner().equals(parent.getOwner())
+            || (directory.getMode() & GROUP_WRITE_BIT) != 0;
+    QuotaLimits quota = tables.usage.getUsageBelow(directory.getFileId()).getQuota();
+    if (directory.getChildCount() > 1
+        || directory.hasObject()
+        || !ownerIsIrrelevant
+        || !directory.getGroup().equals(parent.getGroup())
+        || directory.getMode() != deriveDirectoryMode(parent)
+        || quota.hasMaxBytes()
+        || quota.hasMaxEntries()
+        || tables.retention.findRule(directory.getFileId()) != null) {
+      return false;
+    }
+    try {
+      resolved.checkUnlink(caller);
+      return true;
+    } catch (ChainFsException denial) {
+      return false;
+    }
+  }
+
+  private static ResolvedPath getAncestor(ResolvedPath resolved, int depth) {
+    return new ResolvedPath(
+        new FilePath(resolved.path().names().subList(0, depth)),
+        resolved.entries().subList(0, depth + 1));
+  }
+
+  private static int deriveDirectoryMode(Inode parent) {
+    return Permissions.deriveParentMode(parent.getMode(), NamespaceCommands.DEFAULT_FILE_MODE);
+  }
+}
