@@ -46,14 +46,15 @@ public final class ChainFsClient implements Closeable {
   private static final int DEFAULT_DIRECTORY_MODE = 0755;
 
   private final EventLoop loop;
-
+  private final String uri;
   private final AsyncClient client;
   private final Duration metadataTimeout;
   private final AtomicInteger knownFeatureLevel;
   private final List<Precondition> preconditions;
   private final boolean view;
 
-  private ChainFsClient(PinnedNetwork network, Settings settings) {
+  private ChainFsClient(String uri, PinnedNetwork network, Settings settings) {
+    this.uri = uri;
     loop = network.getEventLoop();
     client = ClientRuntime.getInstance().createClient(network, settings);
     metadataTimeout = settings.get(ClientSettings.METADATA_TIMEOUT);
@@ -64,6 +65,7 @@ public final class ChainFsClient implements Closeable {
 
   private ChainFsClient(ChainFsClient parent, List<Precondition> preconditions) {
     this.preconditions = preconditions;
+    uri = parent.uri;
     loop = parent.loop;
     client = parent.client.withPreconditions(preconditions);
     metadataTimeout = parent.metadataTimeout;
@@ -92,10 +94,11 @@ public final class ChainFsClient implements Closeable {
    */
   public static ChainFsClient connect(String uri, Map<String, String> settings) throws IOException {
     try {
-      Settings parsedSettings = ClientSettings.parseSettings(settings);
+      Settings parsedSettings =
+          ClientSettings.applyClusterSettings(uri, ClientSettings.parseSettings(settings));
       ClusterLocator cluster = ClientSettings.locateCluster(uri, parsedSettings);
       Network network = ClientRuntime.getInstance().createNetwork(parsedSettings);
-      return new ChainFsClient(new PinnedNetwork(network, cluster), parsedSettings);
+      return new ChainFsClient(uri, new PinnedNetwork(network, cluster), parsedSettings);
     } catch (ConfigurationException e) {
       throw new ChainFsException(ErrorCode.INVALID_ARGUMENT, requireNonNull(e.getMessage()), e);
     }
@@ -107,9 +110,11 @@ public final class ChainFsClient implements Closeable {
    */
   public ChainFsClient createSibling(Map<String, String> settings) throws IOException {
     try {
-      Settings parsedSettings = ClientSettings.parseSettings(settings);
+      Settings parsedSettings =
+          ClientSettings.applyClusterSettings(uri, ClientSettings.parseSettings(settings));
       Network network = ClientRuntime.getInstance().createNetwork(parsedSettings);
       return new ChainFsClient(
+          uri,
           LoopCalls.call(
               loop,
               metadataTimeout,

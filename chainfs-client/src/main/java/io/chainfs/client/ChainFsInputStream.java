@@ -36,6 +36,7 @@ import java.util.function.Function;
  */
 public final class ChainFsInputStream extends InputStream {
   private static final Cleaner cleaner = Cleaner.create();
+  private static final Duration MAX_ASYNC_POLL_WAIT = Duration.ofMillis(3200);
 
   /** The bytes from the stream's position. The cleaner releases them if the stream is leaked. */
   private static final class BufferHolder {
@@ -309,6 +310,37 @@ public final class ChainFsInputStream extends InputStream {
                 LoopCalls.clampTimeout(timeout).plus(reader.getReadTimeout()),
                 () -> reader.awaitGrowth(offset, LoopCalls.clampTimeout(timeout)))
             > offset;
+  }
+
+  /** Returns the known part of the length that is on three machines, which no recovery discards. */
+  public long getReplicatedLength() {
+    return reader.getReplicatedLength();
+  }
+
+  /**
+   * Like {@link #awaitData} at {@code offset}, for a caller that has not read yet and watches many
+   * files. Completes on a shared event loop with {@link #getReplicatedLength}. The polls of an idle
+   * file slow down, so that a new block or a frozen node can delay the result by 3.2 s.
+   */
+  public CompletableFuture<Long> awaitDataAsync(long offset, Duration timeout) {
+    Duration wait = LoopCalls.clampTimeout(timeout);
+    return LoopCalls.translateFailure(
+        LoopCalls.submit(
+            loop,
+            new CallTimeout(wait.plus(reader.getReadTimeout())),
+            () -> {
+              reader.setMaxPollWait(MAX_ASYNC_POLL_WAIT);
+              return reader.awaitGrowth(offset, wait);
+            }));
+  }
+
+  /** Returns the CRC32C of a range, which storage nodes read. No content is transferred. */
+  public int getChecksum(long startOffset, long endOffset) throws IOException {
+    checkOpen();
+    if (startOffset < 0 || startOffset > endOffset || endOffset > getLength()) {
+      throw createEofException(endOffset > getLength() ? endOffset : startOffset);
+    }
+    return callReader(view -> view.computeRangeChecksum(startOffset, endOffset));
   }
 
   /** Frees the read-ahead memory, unless a read is using it. The stream remains usable. */

@@ -50,7 +50,7 @@ public final class ClientSettings {
 
   private static final Pattern LOGICAL_NAME = Pattern.compile("[^:,\\s]+");
   private static final Pattern CLUSTER_KEY =
-      Pattern.compile("clusters\\." + LOGICAL_NAME + "\\.addresses");
+      Pattern.compile("clusters\\." + LOGICAL_NAME + "\\.(addresses|tls\\.directory)");
 
   private ClientSettings() {}
 
@@ -66,7 +66,12 @@ public final class ClientSettings {
     List<Setting<?>> declaredSettings = new ArrayList<>(ALL);
     settings.asMap().keySet().stream()
         .filter(CLUSTER_KEY.asMatchPredicate())
-        .forEach(key -> declaredSettings.add(createClusterSetting(key)));
+        .map(
+            key ->
+                key.endsWith(".addresses")
+                    ? createClusterSetting(key)
+                    : Setting.ofPath(key, "", "The tls.directory for this logical name."))
+        .forEach(declaredSettings::add);
     settings.validate(declaredSettings);
     return settings;
   }
@@ -107,6 +112,18 @@ public final class ClientSettings {
       Addresses.parse(address);
     }
     return locator;
+  }
+
+  /**
+   * Returns {@code settings} in which {@code clusters.<name>.tls.directory} replaces {@code
+   * tls.directory}, if {@code uri} has that logical name. An empty value disables TLS.
+   */
+  public static Settings applyClusterSettings(String uri, Settings settings) {
+    Matcher matcher = URI_PATTERN.matcher(uri.strip());
+    String key = TransportSettings.TLS_DIRECTORY.key();
+    String directory =
+        matcher.matches() ? settings.asMap().get("clusters." + matcher.group(1) + "." + key) : null;
+    return directory == null ? settings : settings.withOverrides(Map.of(key, directory));
   }
 
   private static ClusterLocator resolveAuthority(String authority, Settings settings) {

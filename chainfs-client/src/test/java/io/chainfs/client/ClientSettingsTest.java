@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class ClientSettingsTest {
@@ -39,6 +40,25 @@ class ClientSettingsTest {
         .isEqualTo(ClusterLocator.of(List.of("b:1", "b:2")));
     assertThat(locateCluster("chainfs://other/data", values))
         .isEqualTo(new ClusterLocator(List.of("a:1"), List.of(), "other"));
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "chainfs://backup/data, /backup",
+    "chainfs://plain, ''",
+    "chainfs://other, /default",
+    "chainfs://a:1, /default"
+  })
+  void logicalNameSelectsItsTlsDirectory(String uri, String expectedDirectory) {
+    Map<String, String> values =
+        Map.of(
+            "tls.directory", "/default",
+            "chainfs.clusters.backup.tls.directory", "/backup",
+            "clusters.plain.tls.directory", "");
+
+    assertThat(
+            ClientSettings.applyClusterSettings(uri, ClientSettings.parseSettings(values)).asMap())
+        .containsEntry("tls.directory", expectedDirectory);
   }
 
   @ParameterizedTest

@@ -8,6 +8,7 @@ import io.chainfs.client.LengthMode;
 import io.chainfs.client.error.PathExistsException;
 import io.chainfs.client.error.PathNotFoundException;
 import io.chainfs.client.hadoop.HadoopNamespace;
+import io.chainfs.config.Settings;
 import io.chainfs.protocol.ChainFsException;
 import io.chainfs.protocol.Limits;
 import io.chainfs.protocol.message.ClusterSummary;
@@ -89,7 +90,11 @@ public class BaseChainFileSystem extends FileSystem {
     String authority = Objects.requireNonNullElse(name.getRawAuthority(), "/");
     uri = URI.create(SCHEME + "://" + authority);
     Map<String, String> settings =
-        new HashMap<>(configuration.getPropsWithPrefix(ClientSettings.KEY_PREFIX));
+        new HashMap<>(
+            ClientSettings.applyClusterSettings(
+                    uri.toString(),
+                    Settings.of(configuration.getPropsWithPrefix(ClientSettings.KEY_PREFIX)))
+                .asMap());
     identity = ClientIdentity.selectIdentity(UserGroupInformation.getCurrentUser(), settings);
     client = connectClient(uri, settings);
     namespace = new HadoopNamespace(client);

@@ -20,6 +20,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.Callable;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -98,7 +99,13 @@ public abstract class ClientCommand implements Callable<Integer> {
     return "chainfs://";
   }
 
+  /** Returns the settings for the cluster that {@code --uri} or the environment names. */
   protected final Settings loadSettings() throws IOException {
+    return ClientSettings.applyClusterSettings(
+        Objects.requireNonNullElse(defaultUri, ""), loadSettingsOfAllClusters());
+  }
+
+  private Settings loadSettingsOfAllClusters() throws IOException {
     Settings file =
         configurationFile == null ? Settings.empty() : Settings.load(configurationFile, Map.of());
     return ClientSettings.parseSettings(file.asMap(), overrides);
@@ -161,7 +168,7 @@ public abstract class ClientCommand implements Callable<Integer> {
     ChainFsClient client = clientsByUri.get(uri);
     if (client == null) {
       try {
-        client = ChainFsClient.connect(uri, loadSettings().asMap());
+        client = ChainFsClient.connect(uri, loadSettingsOfAllClusters().asMap());
       } catch (ChainFsException e) {
         // connect does not wait for the cluster, so the URI or a setting is invalid.
         throw new ConfigurationException(ErrorReporter.describeError(e), e);

@@ -53,9 +53,10 @@ final class ChecksumReader {
     endOffset = Math.min(maxLength, blocks.getLength());
   }
 
-  CompletableFuture<Checksum> start() {
+  /** The result has the end offset, and the CRC32C of the bytes from {@code startOffset} on. */
+  CompletableFuture<Checksum> start(long startOffset) {
     blocks.markConsumed(endOffset);
-    return extendPrefix(new Checksum(0, 0));
+    return extendPrefix(new Checksum(Math.min(startOffset, endOffset), 0));
   }
 
   private CompletableFuture<Checksum> extendPrefix(Checksum prefix) {

@@ -127,8 +127,15 @@ public final class FileReader {
   public <T> CompletableFuture<T> computeChecksum(
       long maxLength, BiFunction<Long, Integer, T> converter) {
     return new ChecksumReader(context, blocks, maxLength)
-        .start()
+        .start(0)
         .thenApply(checksum -> converter.apply(checksum.length(), checksum.crc32c()));
+  }
+
+  /** Completes with the CRC32C of a range below the length. */
+  public CompletableFuture<Integer> computeRangeChecksum(long startOffset, long endOffset) {
+    return new ChecksumReader(context, blocks, endOffset)
+        .start(startOffset)
+        .thenApply(ChecksumReader.Checksum::crc32c);
   }
 
   /** Ends retries and following. The owner of each cursor resets it. */
