@@ -48,8 +48,20 @@ The kernel's behavior is from `fs/fuse/file.c` and `linux/fuse.h`, and `check_mo
 - `lseek` to the end returned the length from before an `O_TRUNC`. `test_end_of_file_after_truncating_open` failed with that.
 - `ftruncate` confirmed the file ID, closed the file and truncated its path. A rotation in between would have destroyed the new file, so the truncation has a precondition.
 - The guess that direct I/O bypasses the page cache everywhere. `sendfile` on an old descriptor returned 0 after a remote flush: the kernel splices up to its last known length and asks nobody.
-  This is a limit. The mount gets no request, so only a notification before the remote flush returns could close it, and then each flush would wait for every reader's machine.
-  Refusing reads for the page cache would break private mappings, and would still not reach a descriptor at the known end. A new descriptor or an `fstat` sees the flush.
+
+## sendfile and the page cache
+
+Since Linux 6.5, `sendfile`, `splice` and `copy_file_range` read through the page cache in spite of direct I/O. A later patch of `fuse_splice_read` ends that, but our test kernel lacks it.
+Cached pages outlived a remote rewrite of equal length. And when a concurrent `stat` raised the length, a copy got the zeros that pad the last page.
+
+| Option | Result |
+|---|---|
+| Refuse reads for the page cache with `EINVAL` | Rejected: page faults send the same request and would get `SIGBUS`, and Java's `transferTo` falls back to a shared mapping |
+| `FUSE_AUTO_INVAL_DATA` | Rejected: it needs an `fstat` and a new modification time, and sets the length before it removes the padded page |
+| Remove each page 2 ms after its read, and before any reply with a length | Chosen (`PageCache`). Such reads lack `FUSE_READ_LOCKOWNER`. |
+| Keep the kernel's length too high, so that `sendfile` at the end of file asks the mount | Rejected: `lseek` to the end returns that same number whenever another call's reply overtakes its own |
+
+Two cases remain without an `fstat`, because the kernel then sends no request: `sendfile` returns 0 at the last length that it has seen, and a mount that is paused within those 2 ms keeps the pages.
 
 ## Replacing a killed mount
 

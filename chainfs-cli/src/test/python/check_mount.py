@@ -8,7 +8,9 @@ import errno
 import mmap
 import os
 import random
+import shutil
 import subprocess
+import tempfile
 import threading
 import time
 import unittest
@@ -82,6 +84,63 @@ class MountTest(unittest.TestCase):
                 os.fstat(reader)
                 self.assertEqual(os.sendfile(pipe_input, reader, None, 100), len(record))
                 self.assertEqual(os.read(pipe_output, 100), record)
+
+    def read_by_sendfile(self, descriptor: int, offset: int) -> bytes:
+        with tempfile.TemporaryFile() as output:
+            os.sendfile(output.fileno(), descriptor, offset, 1 << 20)
+            output.seek(0)
+            return output.read()
+
+    def test_sendfile_sees_a_remote_rewrite_of_equal_length(self) -> None:
+        self.file.write_bytes(b"00")
+        reader = self.open_file(self.remote_file, os.O_RDONLY)
+        for index in range(20):
+            self.assertEqual(self.read_by_sendfile(reader, 0), b"%02d" % index)
+            self.file.write_bytes(b"%02d" % (index + 1))
+            os.fstat(reader)
+
+    def test_sendfile_leaves_no_page_in_the_cache(self) -> None:
+        self.file.write_bytes(b"old")
+        reader = self.open_file(self.remote_file, os.O_RDONLY)
+        self.assertEqual(self.read_by_sendfile(reader, 0), b"old")
+        self.file.write_bytes(b"new")
+        deadline = time.monotonic() + 30
+        while self.read_by_sendfile(reader, 0) != b"new":
+            self.assertLess(time.monotonic(), deadline)
+
+    def test_copy_of_a_growing_log_has_no_zeros(self) -> None:
+        writer = self.open_file(self.file, APPEND | os.O_DSYNC)
+        stopped = threading.Event()
+
+        def repeat_call(call: Callable[[], object]) -> None:
+            while not stopped.is_set():
+                call()
+
+        with ThreadPoolExecutor(4) as pool:
+            calls = (lambda: os.write(writer, b"x" * 7), self.remote_file.stat, self.file.stat)
+            results = [pool.submit(repeat_call, call) for call in calls]
+            try:
+                for path in (self.remote_file, self.file) * 150:
+                    with open(path, "rb") as reader:
+                        content = self.read_by_sendfile(reader.fileno(), 0)
+                    self.assertEqual(content.strip(b"x"), b"")
+            finally:
+                stopped.set()
+        for result in results:
+            result.result()
+
+    def test_copies_and_mappings_through_the_page_cache(self) -> None:
+        content = random.Random(1).randbytes(5_000_003)
+        self.file.write_bytes(content)
+        shutil.copyfile(self.remote_file, self.first / "sendfile")
+        subprocess.run(["cp", self.remote_file, self.second / "copy_file_range"], check=True)
+        for name in ("sendfile", "copy_file_range"):
+            self.assertTrue((self.first / name).read_bytes() == content)
+        reader = self.open_file(self.remote_file, os.O_RDONLY)
+        with mmap.mmap(reader, 0, flags=mmap.MAP_PRIVATE, prot=mmap.PROT_READ) as mapping:
+            self.assertTrue(mapping[:] == content)
+        shutil.copy("/bin/echo", self.first)
+        self.assertEqual(subprocess.check_output([self.second / "echo", "text"]), b"text\n")
 
     def test_local_reader_sees_unsynced_writes(self) -> None:
         descriptor = self.open_file(self.file, os.O_RDWR | os.O_CREAT)

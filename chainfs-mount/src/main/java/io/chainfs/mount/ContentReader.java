@@ -55,8 +55,13 @@ final class ContentReader {
     replaceStream(null);
   }
 
-  /** Fills {@code target}, unless the file ends first: programs take a short read for the end. */
-  void readData(long offset, ByteBuffer target) throws IOException {
+  /**
+   * Fills {@code target}, unless the file ends first: programs take a short read for the end.
+   *
+   * @param cached the kernel keeps the bytes for {@link PageCache}'s lifetime, so the check for
+   *     truncations must outlast this call
+   */
+  void readData(long offset, ByteBuffer target, boolean cached) throws IOException {
     while (true) {
       ChainFsInputStream stream = null;
       streamLock.readLock().lock();
@@ -64,6 +69,9 @@ final class ContentReader {
         stream = input;
         if (stream != null) {
           readFromStream(stream, offset, target.clear());
+          if (cached) {
+            renewCheck(stream, System.nanoTime(), CHECK_INTERVAL_NANOS / 2);
+          }
           return;
         }
       } catch (ChainFsException e) {
@@ -105,18 +113,19 @@ final class ContentReader {
   }
 
   /** Starts the next check early, so that a sequential reader never waits for it. */
-  private void renewCheck(ChainFsInputStream stream, long nowNanos) throws IOException {
+  private void renewCheck(ChainFsInputStream stream, long nowNanos, long maxAgeNanos)
+      throws IOException {
     long ageNanos = nowNanos - checkNanos;
-    if (ageNanos <= CHECK_INTERVAL_NANOS / 2) {
+    if (ageNanos <= maxAgeNanos / 2) {
       return;
     }
     Check check = lastCheck;
-    if (check.result().isDone() || nowNanos - check.startNanos() > CHECK_INTERVAL_NANOS) {
+    if (check.result().isDone() || nowNanos - check.startNanos() > maxAgeNanos) {
       check =
           new Check(nowNanos, stream.checkNotTruncatedAsync().thenRun(() -> checkNanos = nowNanos));
       lastCheck = check;
     }
-    if (ageNanos > CHECK_INTERVAL_NANOS) {
+    if (ageNanos > maxAgeNanos) {
       Errnos.awaitResult(check.result());
     }
   }
@@ -135,7 +144,7 @@ final class ContentReader {
       checkedVersion = version;
       checkNanos = startNanos;
     } else {
-      renewCheck(stream, startNanos);
+      renewCheck(stream, startNanos, CHECK_INTERVAL_NANOS);
     }
     if (offset >= stream.getLength()) {
       return;

@@ -40,6 +40,10 @@ final class RequestDispatcher implements FuseConnection.Handler {
   private static final int X_OK = 1;
   private static final int RENAME_NOREPLACE = 1;
   private static final int FUSE_GETATTR_FH = 1;
+
+  /** Set in a direct read, and not in one for the page cache. */
+  private static final int FUSE_READ_LOCKOWNER = 2;
+
   private static final int MODE_MASK = 07777;
   private static final int REPLICA_COUNT = 3;
 
@@ -49,6 +53,7 @@ final class RequestDispatcher implements FuseConnection.Handler {
   private final PathResolver resolver;
   private final NamespaceOperations namespace;
   private final OpenFiles files;
+  private final PageCache pageCache;
 
   RequestDispatcher(
       FuseConnection connection,
@@ -62,6 +67,7 @@ final class RequestDispatcher implements FuseConnection.Handler {
     this.resolver = resolver;
     namespace = new NamespaceOperations(client, nodes, resolver, leases);
     files = new OpenFiles(client, nodes, resolver, leases);
+    pageCache = new PageCache(connection);
   }
 
   @Override
@@ -125,13 +131,13 @@ final class RequestDispatcher implements FuseConnection.Handler {
   private ByteBuffer runNodeOperation(Request request, Node node) throws IOException {
     ByteBuffer body = request.body();
     return switch (request.opcode()) {
-      case LOOKUP -> Replies.encodeEntry(resolver.lookUpEntry(node, request.readName(0)));
-      case GETATTR -> Replies.encodeAttributes(readAttributes(node, body));
+      case LOOKUP -> Replies.encodeEntry(awaitPageRemoval(resolver.lookUpEntry(node, request.readName(0))));
+      case GETATTR -> Replies.encodeAttributes(awaitPageRemoval(readAttributes(node, body)));
       case SETATTR -> {
         AttributeChange change = AttributeChange.parse(body);
         Long handleId = change.length() == null ? null : change.handleId();
         LeasedWriter writer = handleId == null ? null : files.getFile(handleId).writer();
-        yield Replies.encodeAttributes(namespace.changeAttributes(node, change, writer));
+        yield Replies.encodeAttributes(awaitPageRemoval(namespace.changeAttributes(node, change, writer)));
       }
       case ACCESS -> checkAccess(node.attributes, body.getInt(0));
       case OPEN -> {
@@ -177,6 +183,7 @@ final class RequestDispatcher implements FuseConnection.Handler {
     // The kernel computes the offset of an append from a length that may be outdated.
     Long offset = (flags & O_APPEND) != 0 ? null : body.getLong(8);
     writer.writeData(offset, body.slice(40, byteCount), worker::prepareToBlock);
+    pageCache.awaitRemoval(request.nodeId(), worker::prepareToBlock);
     // Without the page cache, the kernel sends no FSYNC for O_SYNC.
     replyWhenDurable(
         request, (flags & O_DSYNC) != 0 ? writer : null, Replies.encodeWrite(byteCount));
@@ -185,10 +192,24 @@ final class RequestDispatcher implements FuseConnection.Handler {
   private void readData(Request request, Worker worker) throws IOException {
     ContentReader reader = getFile(request).reader();
     long offset = request.body().getLong(8);
-    ByteBuffer target = worker.getDataBuffer(request.body().getInt(16));
+    int size = request.body().getInt(16);
+    boolean direct = (request.body().getInt(20) & FUSE_READ_LOCKOWNER) != 0;
+    ByteBuffer target = worker.getDataBuffer(size);
     worker.prepareToBlock();
-    reader.readData(offset, target);
-    worker.sendData(request, target.position());
+    PageCache.Fill fill = direct ? null : pageCache.startFill(request.nodeId(), offset, size);
+    try {
+      reader.readData(offset, target, /* cached= */ !direct);
+      worker.sendData(request, target.position());
+    } finally {
+      if (fill != null) {
+        pageCache.finishFill(fill);
+      }
+    }
+  }
+
+  private Attributes awaitPageRemoval(Attributes attributes) {
+    pageCache.awaitRemoval(attributes.inodeNumber(), () -> {});
+    return attributes;
   }
 
   private Attributes readAttributes(Node node, ByteBuffer body) throws IOException {

@@ -1,5 +1,9 @@
 package io.chainfs.cli.mount;
 
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.WRITE;
+import java.nio.file.Files;
+import java.nio.channels.FileChannel;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.chainfs.bench.support.MountProcess;
@@ -100,6 +104,21 @@ class MountProgramsIT {
         cat "$SECOND/installed"
         """;
     assertThat(runScript(CREATE_TREE + script)).isEqualTo("installed\nA\nb\nc\nz");
+  }
+
+  @Test
+  void javaCopiesFiles() throws IOException {
+    runScript("seq 400000 >file");
+    Path source = second.getDirectory().resolve(name).resolve("file");
+    Files.copy(source, localDirectory.resolve("copied"));
+    try (FileChannel input = FileChannel.open(source);
+        FileChannel output =
+            FileChannel.open(localDirectory.resolve("transferred"), CREATE, WRITE)) {
+      while (output.size() < input.size()) {
+        input.transferTo(output.size(), input.size(), output);
+      }
+    }
+    runScript("for name in copied transferred; do seq 400000 | cmp - \"$LOCAL/$name\"; done");
   }
 
   @Test

@@ -34,6 +34,8 @@ public final class FuseConnection {
   /** The size of {@code fuse_out_header}. */
   private static final int REPLY_HEADER_SIZE = 16;
 
+  private static final int FUSE_NOTIFY_INVAL_INODE = 2;
+
   /** Bounds on the workers that are not blocked. The gap between them avoids restarts. */
   private static final int MIN_AVAILABLE_WORKERS =
       Math.max(2, Math.min(8, Runtime.getRuntime().availableProcessors() / 2));
@@ -94,6 +96,21 @@ public final class FuseConnection {
 
   public void sendError(Request request, Errno errno) {
     sendReply(request, -errno.getNumber(), allocateReply(0));
+  }
+
+  /** Removes a range from the page cache. Blocks while a read of that range is unanswered. */
+  @SuppressWarnings("ByteBufferBackingArray")
+  public void invalidatePages(long nodeId, long offset, long size) {
+    ByteBuffer message = allocateReply(24).putLong(nodeId).putLong(offset).putLong(size);
+    message.putInt(0, message.position()).putInt(4, FUSE_NOTIFY_INVAL_INODE);
+    try {
+      Libc.write(descriptor, message.array(), message.position());
+    } catch (LastErrorException e) {
+      // ENOENT means that the kernel has evicted the inode, and its pages with it.
+      if (e.getErrorCode() != Errno.ENOENT.getNumber() && !disconnection.isDone()) {
+        LOGGER.error("The kernel refused to invalidate nodeId={}: {}", nodeId, e.getMessage());
+      }
+    }
   }
 
   @SuppressWarnings("ByteBufferBackingArray") // Every reply comes from allocateReply.
