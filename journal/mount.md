@@ -78,6 +78,11 @@ So did programs after the unit had stopped, and after a mount had exited with an
 
 An unprivileged successor without a guard has neither, and refuses to start. `MountFaultsIT` reopens a log in a loop during replacements, with and without the unit's guard.
 
+## The modification time of an open file
+
+A flush does not reach the metadata, so other mounts showed the time of the last close, and `find -mmin` took a busy log for an old one.
+A commit per log and second would cost the leader 2,000 commits per second, and cover no other writer. So the reading mount reports when it first saw the present length: never too early, but possibly too late.
+
 ## Changes through a descriptor
 
 `fchmod`, `futimens`, `mkdirat`, `unlinkat` and `renameat` confirmed the ID and then used the path, so a replacement by another machine between the two calls was changed instead.

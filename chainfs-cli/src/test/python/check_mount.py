@@ -347,6 +347,31 @@ class MountTest(unittest.TestCase):
         with self.expect_errno(errno.ESTALE):
             os.close(descriptor)
 
+    def test_remote_flush_advances_the_modification_time(self) -> None:
+        self.file.write_bytes(b"abc")
+        os.utime(self.file, (1000, 2000))
+        writer = self.open_file(self.file, APPEND | os.O_DSYNC)
+        for _ in range(3):
+            time.sleep(0.01)
+            start_millis = time.time_ns() // 1_000_000
+            os.write(writer, b"def")
+            modification_nanos = self.remote_file.stat().st_mtime_ns
+            self.assertGreaterEqual(modification_nanos // 1_000_000, start_millis)
+            self.assertEqual(self.remote_file.stat().st_mtime_ns, modification_nanos)
+
+    def test_write_fails_after_a_failed_fsync(self) -> None:
+        descriptor = os.open(self.file, APPEND)
+        os.write(descriptor, b"abc")
+        self.remote_file.unlink()
+        with self.expect_errno(errno.ESTALE):
+            while True:
+                os.fsync(descriptor)
+                os.write(descriptor, b"def")
+        with self.expect_errno(errno.ESTALE):
+            os.write(descriptor, b"ghi")
+        with self.expect_errno(errno.ESTALE):
+            os.close(descriptor)
+
     def test_time_set_before_or_after_close_remains(self) -> None:
         for index in range(20):
             path = self.first / str(index)

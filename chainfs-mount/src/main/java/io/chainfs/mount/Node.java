@@ -1,5 +1,6 @@
 package io.chainfs.mount;
 
+import java.time.Instant;
 import io.chainfs.mount.fuse.Attributes;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.ReentrantLock;
@@ -30,9 +31,41 @@ final class Node {
   /** The kernel's lookups, plus one for each unfinished writer. Guarded by {@link NodeTable}. */
   long referenceCount;
 
+  /** The greatest length of the present content that this mount has seen, or -1. */
+  private long seenLength = -1;
+
+  private Instant seenModificationTime = Instant.MIN;
+  private Instant growthTime = Instant.MIN;
+
   Node(long id, Attributes attributes) {
     this.id = id;
     this.attributes = attributes;
+  }
+
+  /** Returns whether only the file's open blocks can tell if its writer has flushed. */
+  synchronized boolean isNewVersion(Attributes stored) {
+    return seenLength < 0 || !stored.modificationTime().equals(seenModificationTime);
+  }
+
+  /**
+   * A flush does not reach the metadata, so the modification time of an open file is the time at
+   * which this mount first saw its length.
+   *
+   * @param flushed for a {@linkplain #isNewVersion new version}: whether its open blocks have bytes
+   */
+  synchronized Attributes addGrowthTime(Attributes stored, boolean open, boolean flushed) {
+    boolean newVersion = isNewVersion(stored);
+    boolean grown = stored.length() > seenLength;
+    if (open && grown && (flushed || !newVersion)) {
+      growthTime = Instant.ofEpochMilli(System.currentTimeMillis());
+    } else if (!open || newVersion) {
+      growthTime = Instant.MIN;
+    }
+    seenLength = newVersion || grown ? stored.length() : seenLength;
+    seenModificationTime = stored.modificationTime();
+    return growthTime.isAfter(seenModificationTime)
+        ? stored.withModificationTime(growthTime)
+        : stored;
   }
 
   void updateAttributes(Attributes current) {

@@ -116,20 +116,26 @@ final class PathResolver {
   Attributes readAttributes(Node node) throws IOException {
     // Read first: a writer that ends during the call may not have restored its time yet.
     LeasedWriter writer = node.writer;
-    boolean leased = true;
-    Attributes stored;
+    FileStatus status;
     try {
-      FileStatus status = runAtPath(node, LengthMode.FLUSHED, client::resolveLength);
-      leased = status.open();
-      stored = convertStatus(status);
+      status = runAtPath(node, LengthMode.FLUSHED, client::resolveLength);
     } catch (ErrnoException e) {
       if (node.attributes.directory()) {
         throw e;
       }
-      stored = readAttributesById(node);
+      return readAttributesById(node, writer);
     }
+    Attributes stored = convertStatus(status);
     node.updateAttributes(stored);
-    return writer == null ? stored : writer.addLocalChanges(stored, leased);
+    if (writer != null) {
+      return writer.addLocalChanges(stored, status.open());
+    }
+    FileStatus sealed =
+        status.open() && node.isNewVersion(stored)
+            ? findStatus(status.path(), LengthMode.SEALED)
+            : status;
+    boolean flushed = sealed == null || sealed.length() < status.length();
+    return node.addGrowthTime(stored, status.open(), flushed);
   }
 
   /** Renames the entry at {@code source}, which was {@code node}. The caller holds its lock. */
@@ -223,26 +229,36 @@ final class PathResolver {
   }
 
   /** For a file that was deleted, or renamed by another machine. */
-  private Attributes readAttributesById(Node node) throws IOException {
+  private Attributes readAttributesById(Node node, @Nullable LeasedWriter writer)
+      throws IOException {
     Attributes last = node.attributes;
+    Attributes stored;
+    boolean open = false;
     try (ChainFsInputStream input = client.open(node.id)) {
-      return new Attributes(
-          node.id,
-          /* directory= */ false,
-          input.getLength(),
-          last.mode(),
-          /* deleted= */ false,
-          input.getModificationTime(),
-          last.accessTime());
+      open = input.isFileOpen();
+      stored =
+          new Attributes(
+              node.id,
+              /* directory= */ false,
+              input.getLength(),
+              last.mode(),
+              /* deleted= */ false,
+              input.getModificationTime(),
+              last.accessTime());
     } catch (PathNotFoundException e) {
-      return new Attributes(
-          node.id,
-          /* directory= */ false,
-          last.length(),
-          last.mode(),
-          /* deleted= */ true,
-          last.modificationTime(),
-          last.accessTime());
+      stored =
+          new Attributes(
+              node.id,
+              /* directory= */ false,
+              last.length(),
+              last.mode(),
+              /* deleted= */ true,
+              last.modificationTime(),
+              last.accessTime());
     }
+    node.updateAttributes(stored);
+    return writer == null
+        ? node.addGrowthTime(stored, open, /* flushed= */ true)
+        : writer.addLocalChanges(stored, /* leased= */ true);
   }
 }

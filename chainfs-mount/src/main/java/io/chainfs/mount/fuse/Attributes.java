@@ -18,6 +18,10 @@ public record Attributes(
   public static final int USER_ID = Libc.getuid();
   public static final int GROUP_ID = Libc.getgid();
 
+  public Attributes withModificationTime(Instant newTime) {
+    return new Attributes(inodeNumber, directory, length, mode, deleted, newTime, accessTime);
+  }
+
   public Attributes withLength(long newLength) {
     return new Attributes(
         inodeNumber, directory, newLength, mode, deleted, modificationTime, accessTime);
