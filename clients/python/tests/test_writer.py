@@ -202,6 +202,23 @@ def test_asyncio_writer_pipelines_and_cancels(cluster, path):
     assert cluster.read_file(path) == b"".join(b"%03d," % index for index in range(100))
 
 
+def test_canceled_roll_leaves_the_writer_open(cluster, path):
+    async def write_records():
+        async with aio.LogWriter(cluster.urls, f"{path}/0") as writer:
+            await writer.write(b"first")
+            roll = asyncio.create_task(writer.roll(f"{path}/1"))
+            # An empty append is refused once the predecessor is closing.
+            while writer._get_file().try_append(b"") and not roll.done():  # noqa: ASYNC110
+                await asyncio.sleep(0)
+            assert roll.cancel()
+            with pytest.raises(asyncio.CancelledError):
+                await roll
+            await writer.write(b"second")
+
+    asyncio.run(write_records())
+    assert [cluster.read_file(f"{path}/{index}") for index in range(2)] == [b"first", b"second"]
+
+
 def test_closes_at_exit_and_leaves_a_child_process_independent(cluster, path):
     program = """
 import os, sys, chainfs

@@ -31,6 +31,8 @@ class WriterBase:
         self._options = options
         self._current_file: LogFile | None = None
         self._roll_lock = asyncio.Lock()
+        # The event loop keeps only a weak reference to a task.
+        self._switch_task: asyncio.Task[None] | None = None
 
     @property
     def path(self) -> str:
@@ -68,16 +70,27 @@ class WriterBase:
             await self._get_file().wait_for_space()
 
     async def _roll(self, path: str) -> None:
-        async with self._roll_lock:
-            predecessor = self._get_file()
-            predecessor.check_writable()
+        await self._roll_lock.acquire()
+        try:
+            self._get_file().check_writable()
             successor = await self._open_file(path, take_over=False)
-            try:
-                await predecessor.close()
-            except BaseException:
-                successor.start_close()
-                raise
+        except BaseException:
+            self._roll_lock.release()
+            raise
+        # A close cannot be undone, so from here on a cancellation does not stop the roll.
+        self._switch_task = asyncio.create_task(self._switch_file(successor))
+        await asyncio.shield(self._switch_task)
+
+    async def _switch_file(self, successor: LogFile) -> None:
+        """Releases `_roll_lock`, which the caller has acquired."""
+        try:
+            await self._get_file().close()
             self._current_file = successor
+        except BaseException:
+            successor.start_close()
+            raise
+        finally:
+            self._roll_lock.release()
 
     async def _close(self) -> None:
         async with self._roll_lock:

@@ -41,7 +41,7 @@ class LogWriter(WriterBase):
         return future
 
     async def roll(self, path: str) -> None:
-        """A canceled call may have closed the writer."""
+        """After a canceled call, the writer continues in the old file or in the new one."""
         await self._roll(path)
 
     async def close(self) -> None:

@@ -1,7 +1,7 @@
 package io.chainfs.mount;
 
-import java.time.Instant;
 import io.chainfs.mount.fuse.Attributes;
+import java.time.Instant;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.ReentrantLock;
 import org.jspecify.annotations.Nullable;

@@ -131,13 +131,15 @@ final class RequestDispatcher implements FuseConnection.Handler {
   private ByteBuffer runNodeOperation(Request request, Node node) throws IOException {
     ByteBuffer body = request.body();
     return switch (request.opcode()) {
-      case LOOKUP -> Replies.encodeEntry(awaitPageRemoval(resolver.lookUpEntry(node, request.readName(0))));
+      case LOOKUP ->
+          Replies.encodeEntry(awaitPageRemoval(resolver.lookUpEntry(node, request.readName(0))));
       case GETATTR -> Replies.encodeAttributes(awaitPageRemoval(readAttributes(node, body)));
       case SETATTR -> {
         AttributeChange change = AttributeChange.parse(body);
         Long handleId = change.length() == null ? null : change.handleId();
         LeasedWriter writer = handleId == null ? null : files.getFile(handleId).writer();
-        yield Replies.encodeAttributes(awaitPageRemoval(namespace.changeAttributes(node, change, writer)));
+        yield Replies.encodeAttributes(
+            awaitPageRemoval(namespace.changeAttributes(node, change, writer)));
       }
       case ACCESS -> checkAccess(node.attributes, body.getInt(0));
       case OPEN -> {

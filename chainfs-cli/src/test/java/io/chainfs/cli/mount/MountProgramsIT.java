@@ -2,8 +2,6 @@ package io.chainfs.cli.mount;
 
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
-import java.nio.file.Files;
-import java.nio.channels.FileChannel;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.chainfs.bench.support.MountProcess;
@@ -13,6 +11,8 @@ import io.chainfs.cli.testing.RequiresFuse;
 import io.chainfs.cli.testing.Shell;
 import io.chainfs.client.ChainFsClient;
 import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
 import org.junit.jupiter.api.AfterAll;
