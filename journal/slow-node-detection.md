@@ -193,3 +193,9 @@ A factor of 3 would delay every exclusion after a common stall. Three spikes wit
 One run on a separate 32-core machine, with 40 writers on 8 nodes. Two nodes that paused for 20 ms of every 25 were both excluded; the slowest writer's
 latency in successive seconds was 79, 38 and 10 ms. A node that paused for 700 ms every 3 s cost one stall of 113 ms, in which its writers left by themselves, and was
 excluded after its second pause. No healthy node was excluded there or in 45 s of 2,000 writers. Ten healthy minutes were not run.
+
+# Packet loss
+
+On [48 machines](main-job-at-scale.md), a node that lost 10% of its packets was not excluded in 8 s, and its writers stalled for up to 1.8 s throughout. Seven of its links were excluded one by one, the first after 7 s.
+A node's network delay was its shortest round trip, and in every heartbeat some of its links had lost nothing. It is now the lower median, and at most the third longest, so that two slow neighbors still do not count.
+`excludesNodeThatLosesPacketsWithinTwoSeconds` failed in all four cases before. Not built: retransmission counts from `TCP_INFO`, which would miss inbound loss and the NIO backend.

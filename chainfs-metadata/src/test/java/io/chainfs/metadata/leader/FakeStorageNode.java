@@ -71,6 +71,7 @@ final class FakeStorageNode {
   LongSupplier queueMicros = () -> 0;
   int tailStreamCount;
   long networkDelayMicros;
+  LongSupplier retransmissionMicros = () -> 0;
   long writtenBytesPerHeartbeat;
   int runningCopyCount;
   int maxRunningCopyCount;
@@ -224,7 +225,11 @@ final class FakeStorageNode {
               .setSilentMillis(
                   unreachablePeers.contains(peer) || peer.unreachablePeers.contains(this) ? 250 : 0)
               .setRoundTripMicros(
-                  NORMAL_LATENCY_MICROS + networkDelayMicros + peer.networkDelayMicros));
+                  NORMAL_LATENCY_MICROS
+                      + networkDelayMicros
+                      + peer.networkDelayMicros
+                      + retransmissionMicros.getAsLong()
+                      + peer.retransmissionMicros.getAsLong()));
     }
     if (peers.isEmpty()) {
       return load;

@@ -93,6 +93,22 @@ class SlowNodeTest {
     assertThat(cluster.getSummary().getSlowNodeEvictionCount()).isEqualTo(1);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {0, 5, 10, 15})
+  void excludesNodeThatLosesPacketsWithinTwoSeconds(int nodeIndex) {
+    LeaderFixture cluster = startCluster(20, 20);
+    for (int index = 0; index < 20; index++) {
+      for (int distance : List.of(3, 5, 7)) {
+        cluster.nodes.get(index).downstreamPeers.add(cluster.nodes.get((index + distance) % 20));
+      }
+    }
+    cluster.runForSeconds(5);
+    FakeStorageNode lossy = cluster.nodes.get(nodeIndex);
+    lossy.retransmissionMicros = () -> cluster.simulation.getRandom().nextInt(10) < 7 ? 40_000 : 0;
+    cluster.runForSeconds(2);
+    assertThat(cluster.listNodes(NodeState.NODE_SLOW)).containsExactly(lossy);
+  }
+
   @Test
   void doesNotBlameNodeBetweenTwoSlowNeighbors() {
     LeaderFixture cluster = startCluster(20, 20);

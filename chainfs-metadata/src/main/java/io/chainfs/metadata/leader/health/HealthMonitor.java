@@ -10,7 +10,6 @@ import io.chainfs.protocol.message.HeartbeatResponse;
 import io.chainfs.protocol.message.NodeLoad;
 import java.util.HashMap;
 import java.util.List;
-import java.util.LongSummaryStatistics;
 import java.util.Map;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -53,7 +52,7 @@ public final class HealthMonitor {
   private final OutlierRule<Node> diskRule = new OutlierRule<>("sync latency");
   private final OutlierRule<Node> bulkRule = new OutlierRule<>("bulk write latency");
   private final OutlierRule<Node> queueRule = new OutlierRule<>("queue delay");
-  private final OutlierRule<Node> networkRule = new OutlierRule<>("shortest round trip");
+  private final OutlierRule<Node> networkRule = new OutlierRule<>("typical round trip");
   private final OutlierRule<Link> linkRule = new OutlierRule<>("additional round trip");
   private final Exclusions<Node> slowNodes = new Exclusions<>();
   private final Exclusions<Link> slowLinks = new Exclusions<>();
@@ -102,16 +101,16 @@ public final class HealthMonitor {
       addNodeSample(queueRule, node, node.queueMicros);
     }
     // One link does not show which of its ends is slow.
-    LongSummaryStatistics roundTrips = summarizeRoundTrips(node);
-    if (roundTrips.getCount() > 1) {
-      addNodeSample(networkRule, node, roundTrips.getMin());
+    long[] roundTrips = listRoundTrips(node);
+    if (roundTrips.length > 1) {
+      addNodeSample(networkRule, node, getTypicalMicros(roundTrips));
     }
     sampledLinks.forEach(this::addLinkSample);
     if (node.isSlow()
         || graph.isPartitioned()
         || (node.hasTraffic()
-            && networkRule.isOutlier(roundTrips.getMin())
-            && roundTrips.getCount() > 0)) {
+            && roundTrips.length > 0
+            && networkRule.isOutlier(getTypicalMicros(roundTrips)))) {
       probes.requestProbes(node);
     }
     probes.addInstructions(node, response);
@@ -130,7 +129,8 @@ public final class HealthMonitor {
   private void addLinkSample(Link link) {
     long explainedMicros =
         Math.max(
-                summarizeRoundTrips(link.first).getMin(), summarizeRoundTrips(link.second).getMin())
+                getTypicalMicros(listRoundTrips(link.first)),
+                getTypicalMicros(listRoundTrips(link.second)))
             + link.first.load.getQueueMicros()
             + link.second.load.getQueueMicros();
     addSample(
@@ -140,12 +140,23 @@ public final class HealthMonitor {
         link.updatePersistentDelay(Math.max(0, link.roundTripMicros - explainedMicros)));
   }
 
-  private LongSummaryStatistics summarizeRoundTrips(Node node) {
+  private long[] listRoundTrips(Node node) {
     long startMillis = registry.getCurrentSampleStartMillis();
     return node.links.values().stream()
         .filter(link -> link.sampleMillis >= startMillis)
         .mapToLong(link -> link.roundTripMicros)
-        .summaryStatistics();
+        .sorted()
+        .toArray();
+  }
+
+  /**
+   * Returns the round trip that more than half of the links, and at least three if there are as
+   * many, reach. Two slow neighbors do not raise it, but packet loss does, which spares some links
+   * in every heartbeat.
+   */
+  private static long getTypicalMicros(long[] sortedMicros) {
+    return sortedMicros[
+        Math.max(0, Math.min((sortedMicros.length - 1) / 2, sortedMicros.length - 3))];
   }
 
   private void addNodeSample(OutlierRule<Node> rule, Node node, long delayMicros) {
