@@ -21,6 +21,7 @@ import io.chainfs.metadata.leader.lease.LeaseRecoveryService;
 import io.chainfs.metadata.leader.lease.LengthService;
 import io.chainfs.metadata.leader.lease.PeerProber;
 import io.chainfs.metadata.leader.lease.RecoveryContext;
+import io.chainfs.metadata.leader.lease.ReplicatedLengths;
 import io.chainfs.metadata.leader.pipeline.MemberConfirmation;
 import io.chainfs.metadata.leader.pipeline.PipelineAllocator;
 import io.chainfs.metadata.leader.pipeline.SuspicionCheck;
@@ -49,6 +50,7 @@ import io.chainfs.protocol.message.ReplicaLocation;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
@@ -179,6 +181,11 @@ final class ClusterLeader implements Leader {
   @Override
   public CompletableFuture<Long> queryFlushedLength(BlockRecord block) {
     return lengths.queryFlushedLength(block);
+  }
+
+  @Override
+  public CompletableFuture<OptionalLong> queryReplicatedLength(BlockRecord block) {
+    return new ReplicatedLengths(recoveryContext).queryLength(block);
   }
 
   @Override

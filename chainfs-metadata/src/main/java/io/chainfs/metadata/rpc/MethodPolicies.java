@@ -19,6 +19,7 @@ import io.chainfs.protocol.NamespaceMethods;
 import io.chainfs.protocol.ObjectKeys;
 import io.chainfs.protocol.ObjectMethods;
 import io.chainfs.protocol.RpcMethod;
+import io.chainfs.protocol.SnapshotMethods;
 import io.chainfs.protocol.message.AppendRequest;
 import io.chainfs.protocol.message.AwaitRecoveryRequest;
 import io.chainfs.protocol.message.ChangeObjectRequest;
@@ -37,6 +38,8 @@ import io.chainfs.protocol.message.RecoverLeaseRequest;
 import io.chainfs.protocol.message.SetAttributesRequest;
 import io.chainfs.protocol.message.SetQuotaRequest;
 import io.chainfs.protocol.message.SetRetentionRequest;
+import io.chainfs.protocol.message.SetSnapshotScheduleRequest;
+import io.chainfs.protocol.message.SnapshotRequest;
 import io.chainfs.protocol.message.TrashSelection;
 import io.chainfs.protocol.message.TruncateRequest;
 import io.chainfs.protocol.message.WatchRequest;
@@ -136,6 +139,18 @@ public final class MethodPolicies {
               NamespaceMethods.RESTORE_TRASH,
               COMMAND,
               forSubtrees(request -> List.of(request.getPath(), request.getDestination()))),
+          declareNamespaceMethod(
+              SnapshotMethods.CREATE_SNAPSHOT, COMMAND, forSubtree(SnapshotRequest::getPath)),
+          declareNamespaceMethod(
+              SnapshotMethods.DELETE_SNAPSHOT,
+              COMMAND,
+              forSubtree(SnapshotRequest::getPath).withDepth(0)),
+          declareNamespaceMethod(
+              SnapshotMethods.LIST_SNAPSHOTS, NONE, forSubtree(PathRequest::getPath).withDepth(0)),
+          declareNamespaceMethod(
+              SnapshotMethods.SET_SNAPSHOT_SCHEDULE,
+              COMMAND,
+              forSubtree(SetSnapshotScheduleRequest::getPath).withDepth(0)),
           declareNamespaceMethod(NamespaceMethods.PURGE_TRASH, COMMAND, PURGE_SCOPE),
           declareNamespaceMethod(NamespaceMethods.PURGE_OWN_TRASH, COMMAND, PURGE_SCOPE),
           declareNamespaceMethod(

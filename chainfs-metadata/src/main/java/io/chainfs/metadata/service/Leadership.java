@@ -17,6 +17,7 @@ import io.chainfs.metadata.service.namespace.NamespaceMaintenance;
 import io.chainfs.metadata.service.queue.PendingFutures;
 import io.chainfs.metadata.service.runtime.OldClients;
 import io.chainfs.metadata.service.runtime.ServiceDependencies;
+import io.chainfs.metadata.service.snapshot.SnapshotService;
 import io.chainfs.metadata.service.watch.WatchService;
 import io.chainfs.metadata.state.MetadataState;
 import io.chainfs.protocol.ChainFsException;
@@ -60,6 +61,7 @@ final class Leadership {
         new NamespaceMaintenance(
             context, state.getReader(), state.getEventReader().log(), state.getObjectReader());
     watches = new WatchService(context, state.getEventReader());
+    new SnapshotService(context, state, leader).start();
     UpgradeHandler upgrades = new UpgradeHandler(context, dependencies);
     context.register(GroupMethods.UPGRADE, (peer, request) -> upgrades.handleUpgrade(request));
     new ReachabilityMonitor(dependencies.log(), context).scheduleRound();

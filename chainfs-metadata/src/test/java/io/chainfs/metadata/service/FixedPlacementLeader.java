@@ -14,6 +14,7 @@ import io.chainfs.protocol.message.ReplicaLocation;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 
 /** A leader that registers three nodes, always places on them, and lets a test finish fencing. */
@@ -45,6 +46,11 @@ final class FixedPlacementLeader implements Leader {
   @Override
   public CompletableFuture<Long> queryFlushedLength(BlockRecord block) {
     return CompletableFuture.completedFuture(block.getLength());
+  }
+
+  @Override
+  public CompletableFuture<OptionalLong> queryReplicatedLength(BlockRecord block) {
+    return CompletableFuture.completedFuture(OptionalLong.of(block.getLength()));
   }
 
   @Override

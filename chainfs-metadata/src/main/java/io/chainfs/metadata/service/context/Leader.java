@@ -11,6 +11,7 @@ import io.chainfs.protocol.message.ReplicaLocation;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -61,6 +62,11 @@ public interface Leader extends StateListener {
 
   /** Completes with a length that covers every flush of an open block, from its members. */
   CompletableFuture<Long> queryFlushedLength(BlockRecord block);
+
+  /**
+   * Like {@link #queryFlushedLength}, for a length that all members hold. Empty if they prove none.
+   */
+  CompletableFuture<OptionalLong> queryReplicatedLength(BlockRecord block);
 
   /** Returns the value of {@code Pipeline.spares}. */
   List<ReplicaLocation> chooseSpares(Pipeline pipeline, boolean bulk);

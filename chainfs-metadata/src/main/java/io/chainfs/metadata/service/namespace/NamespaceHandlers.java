@@ -13,7 +13,6 @@ import io.chainfs.metadata.message.CreateCommand;
 import io.chainfs.metadata.message.OpenFile;
 import io.chainfs.metadata.message.StateSummary;
 import io.chainfs.metadata.service.context.Leader;
-import io.chainfs.metadata.service.context.LeaderContext;
 import io.chainfs.metadata.service.context.LeadershipContext;
 import io.chainfs.metadata.service.runtime.RequestClass;
 import io.chainfs.metadata.service.runtime.ServiceSettings;
@@ -21,6 +20,7 @@ import io.chainfs.metadata.state.MetadataState;
 import io.chainfs.metadata.state.block.Standbys;
 import io.chainfs.metadata.state.namespace.Permissions;
 import io.chainfs.metadata.state.query.NamespaceReader;
+import io.chainfs.metadata.state.query.SnapshotListing;
 import io.chainfs.metadata.state.store.FeatureLevel;
 import io.chainfs.protocol.BlockTokens;
 import io.chainfs.protocol.ChainFsException;
@@ -47,6 +47,7 @@ import io.chainfs.protocol.message.RenameRequest;
 import io.chainfs.protocol.message.StateVersion;
 import io.chainfs.transport.HostCache;
 import io.chainfs.transport.PeerIdentity;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -58,7 +59,7 @@ public final class NamespaceHandlers {
     R run(Caller caller, Q request) throws ChainFsException;
   }
 
-  private final LeaderContext context;
+  private final LeadershipContext context;
   private final MetadataState state;
   private final Leader leader;
   private final QueryBatcher queryBatcher;
@@ -204,7 +205,7 @@ public final class NamespaceHandlers {
         (peer, request) ->
             context
                 .awaitReadBarrier(RequestClass.BULK)
-                .thenCompose(confirmed -> runQuery(this::listDirectory, peer, request)));
+                .thenCompose(confirmed -> listPath(peer, request)));
     context.register(
         NamespaceMethods.GET_STATE_VERSION,
         (peer, request) ->
@@ -220,6 +221,43 @@ public final class NamespaceHandlers {
         .setFeatureLevel(summary.getFormatVersion())
         .setLastStamp(summary.getLastStamp())
         .build();
+  }
+
+  private CompletableFuture<ListDirectoryResponse> listPath(
+      PeerIdentity peer, ListDirectoryRequest request) {
+    Caller caller = Permissions.createCaller(peer);
+    try {
+      SnapshotListing listing = state.getReader().getSnapshots().startListing(caller, request);
+      return listing == null
+          ? CompletableFuture.completedFuture(listDirectory(caller, request))
+          : continueListing(listing);
+    } catch (ChainFsException e) {
+      return CompletableFuture.failedFuture(e);
+    }
+  }
+
+  /**
+   * Each step is its own task. A snapshot never changes, so only the first needs a read barrier.
+   */
+  private CompletableFuture<ListDirectoryResponse> continueListing(SnapshotListing listing) {
+    CompletableFuture<ListDirectoryResponse> result = new CompletableFuture<>();
+    runListingStep(listing, result);
+    return result;
+  }
+
+  private void runListingStep(
+      SnapshotListing listing, CompletableFuture<ListDirectoryResponse> result) {
+    try {
+      // The end of the leadership fails the client's call.
+      ListDirectoryResponse page = context.isClosed() ? null : listing.runStep();
+      if (page != null) {
+        result.complete(page);
+      } else if (!context.isClosed()) {
+        context.getEventLoop().schedule(Duration.ZERO, () -> runListingStep(listing, result));
+      }
+    } catch (ChainFsException e) {
+      result.completeExceptionally(e);
+    }
   }
 
   private ListDirectoryResponse listDirectory(Caller caller, ListDirectoryRequest request)

@@ -3,6 +3,9 @@ package io.chainfs.metadata.state.block;
 import io.chainfs.metadata.message.BlockRecord;
 import io.chainfs.metadata.message.ExtentRecord;
 import io.chainfs.metadata.message.Inode;
+import io.chainfs.metadata.message.SnapshotScope;
+import io.chainfs.metadata.state.snapshot.SnapshotItems;
+import io.chainfs.metadata.state.snapshot.SnapshotTable;
 import io.chainfs.metadata.state.store.Arguments;
 import io.chainfs.metadata.state.store.Key;
 import io.chainfs.metadata.state.store.RecordStore;
@@ -27,8 +30,16 @@ public final class FileBlockIndex {
 
   private final RecordStore records;
   private final BlockTable blocks;
+  private final SnapshotTable snapshots;
+  private final SnapshotItems snapshotItems;
 
-  public FileBlockIndex(RecordStore records, BlockTable blocks) {
+  public FileBlockIndex(
+      RecordStore records,
+      BlockTable blocks,
+      SnapshotTable snapshots,
+      SnapshotItems snapshotItems) {
+    this.snapshots = snapshots;
+    this.snapshotItems = snapshotItems;
     this.records = records;
     this.blocks = blocks;
   }
@@ -49,7 +60,11 @@ public final class FileBlockIndex {
       records.put(
           Table.FILE_BLOCKS,
           createBlockKey(file.getFileId(), endOffset),
-          ExtentRecord.newBuilder().setBlockId(block.getBlockId()).setLength(storedLength).build());
+          ExtentRecord.newBuilder()
+              .setBlockId(block.getBlockId())
+              .setLength(storedLength)
+              .setSnapshotEpoch(snapshots.getEpoch())
+              .build());
       records.put(
           Table.BLOCK_OFFSETS,
           createOffsetKey(file.getFileId(), block.getBlockIndex()),
@@ -59,10 +74,10 @@ public final class FileBlockIndex {
   }
 
   /** Moves all extents of {@code source} to the end of {@code target}, and returns the target. */
-  public Inode moveExtents(Inode source, Inode target) {
+  public Inode moveExtents(Inode source, SnapshotScope sourceScope, Inode target) {
     Inode updated = target;
     for (Extent extent : listExtents(source, 0, source.getSealedBlockCount())) {
-      deleteRows(extent);
+      deleteRows(extent, sourceScope);
       BlockRecord block =
           extent.block().toBuilder()
               .setFileId(target.getFileId())
@@ -83,8 +98,9 @@ public final class FileBlockIndex {
         file.getSealedBlockCount() - blockIndex,
         Limits.MAX_EDITED_BLOCKS);
 
+    SnapshotScope scope = snapshots.findScope(file.getFileId());
     listExtents(file, boundary.getEndOffset(), Limits.MAX_EDITED_BLOCKS)
-        .forEach(this::removeExtent);
+        .forEach(extent -> removeExtent(extent, scope));
     Inode.Builder shortened =
         file.toBuilder()
             .setSealedLength(boundary.fileOffset())
@@ -94,10 +110,10 @@ public final class FileBlockIndex {
       shortened.clearFirstBlockId().clearFirstExtentLength();
     }
     if (length == boundary.fileOffset()) {
-      removeExtent(boundary);
+      removeExtent(boundary, scope);
       return shortened.build();
     }
-    deleteRows(boundary);
+    deleteRows(boundary, scope);
     return appendExtent(shortened.build(), boundary.block(), length - boundary.fileOffset());
   }
 
@@ -136,10 +152,14 @@ public final class FileBlockIndex {
     return extents;
   }
 
-  /** Removes an extent and frees its block. */
-  public void removeExtent(Extent extent) {
-    deleteRows(extent);
-    blocks.removeBlock(extent.block().getBlockId());
+  /** Removes an extent, and frees its block unless a snapshot needs it. */
+  public void removeExtent(Extent extent, SnapshotScope scope) {
+    deleteRows(extent, scope);
+    if (snapshotItems.retainBlock(extent.block(), scope)) {
+      blocks.updateBlock(extent.block().toBuilder().setSnapshotRootId(scope.getRootId()).build());
+    } else {
+      blocks.removeBlock(extent.block().getBlockId());
+    }
   }
 
   /** Returns the rows of the extents after the first that end beyond {@code offset}. */
@@ -150,15 +170,17 @@ public final class FileBlockIndex {
         Table.FILE_BLOCKS, start, end, Math.min(limit, file.getSealedBlockCount() - 1));
   }
 
-  private void deleteRows(Extent extent) {
+  private void deleteRows(Extent extent, SnapshotScope scope) {
     BlockRecord block = extent.block();
     if (block.getBlockIndex() > 0) {
-      records.delete(createBlockKey(block.getFileId(), extent.getEndOffset()));
+      Key key = createBlockKey(block.getFileId(), extent.getEndOffset());
+      snapshotItems.saveExtent(key, scope);
+      records.delete(key);
       records.delete(createOffsetKey(block.getFileId(), block.getBlockIndex()));
     }
   }
 
-  private static long decodeLength(long storedLength, BlockRecord block) {
+  public static long decodeLength(long storedLength, BlockRecord block) {
     return storedLength == 0 ? block.getLength() : storedLength;
   }
 

@@ -23,6 +23,7 @@ public final class CommandDispatcher {
   private final StagedAppendCommands stagedAppends;
   private final TrashCommands trash;
   private final RetentionCommands retention;
+  private final SnapshotCommands snapshots;
   private final RecoveryCommands recovery;
   private final NodeCommands nodes;
   private final UploadCommands uploads;
@@ -43,6 +44,7 @@ public final class CommandDispatcher {
     nodes = new NodeCommands(tables, replicas);
     uploads = new UploadCommands(tables, namespace, reclaimer);
     objects = new ObjectCommands(tables, namespace, stagedAppends, uploads);
+    snapshots = new SnapshotCommands(tables);
   }
 
   public List<CommandResult> applyCommands(LogEntry entry) {
@@ -57,10 +59,13 @@ public final class CommandDispatcher {
   }
 
   private CommandResult applyCommand(Command command, long timeMillis) {
-    if (!command.hasCall()) {
-      return runOperation(command, timeMillis);
-    }
     try {
+      if (command.hasCreateSnapshot() && !command.hasRejection()) {
+        snapshots.checkLengths(command);
+      }
+      if (!command.hasCall()) {
+        return runOperation(command, timeMillis);
+      }
       return retryCache.applyOnce(
           command.getCaller(), command.getCall(), () -> runOperation(command, timeMillis));
     } catch (ChainFsException e) {
@@ -141,6 +146,10 @@ public final class CommandDispatcher {
       case PURGE_TRASH -> result.setPurge(trash.purgeEntries(caller, command.getPurgeTrash()));
       case EXPIRE_TRASH -> trash.expireEntries(command.getExpireTrash());
       case EXPIRE_EVENTS -> tables.events.log().expireRecords(command.getExpireEvents());
+      case CREATE_SNAPSHOT ->
+          snapshots.createSnapshot(caller, command.getCreateSnapshot(), timeMillis);
+      case DELETE_SNAPSHOT -> snapshots.deleteSnapshot(caller, command.getDeleteSnapshot());
+      case SET_SNAPSHOT_SCHEDULE -> snapshots.setSchedule(caller, command.getSetSnapshotSchedule());
       case FINISH_DELETION -> tables.unfencedDeletions.removeDeletion(command.getFinishDeletion());
       case COUNT_USAGE -> tables.usage.runScanStep();
       case RECLAIM -> reclaimer.runStep();

@@ -7,6 +7,7 @@ import io.chainfs.protocol.message.ChangeObjectRequest;
 import io.chainfs.protocol.message.CreateRequest;
 import io.chainfs.protocol.message.Empty;
 import io.chainfs.protocol.message.PathRequest;
+import io.chainfs.protocol.message.SnapshotRequest;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -83,6 +84,27 @@ public record CommandPolicy(
               command.getSetRetention(),
               TreeChange.NONE,
               command.getSetRetention().getPath());
+      case CREATE_SNAPSHOT ->
+          describe(
+              "CreateSnapshot",
+              SnapshotRequest.newBuilder()
+                  .setPath(command.getCreateSnapshot().getPath())
+                  .setName(command.getCreateSnapshot().getName())
+                  .build(),
+              TreeChange.NONE,
+              command.getCreateSnapshot().getPath());
+      case DELETE_SNAPSHOT ->
+          describe(
+              "DeleteSnapshot",
+              command.getDeleteSnapshot(),
+              TreeChange.NONE,
+              command.getDeleteSnapshot().getPath());
+      case SET_SNAPSHOT_SCHEDULE ->
+          describe(
+              "SetSnapshotSchedule",
+              command.getSetSnapshotSchedule(),
+              TreeChange.NONE,
+              command.getSetSnapshotSchedule().getPath());
       case RESTORE_TRASH ->
           describe(
               "RestoreTrash",

@@ -6,6 +6,7 @@ import static io.chainfs.protocol.message.EventType.EVENT_TRUNCATE;
 
 import io.chainfs.metadata.message.Caller;
 import io.chainfs.metadata.message.Inode;
+import io.chainfs.metadata.message.SnapshotScope;
 import io.chainfs.metadata.state.namespace.DirectoryEntry;
 import io.chainfs.metadata.state.namespace.Namespace;
 import io.chainfs.metadata.state.namespace.Permissions;
@@ -57,6 +58,7 @@ public final class ExtentCommands {
       ResolvedPath source = namespace.resolvePath(caller, path);
       Inode sourceFile = tables.leases.requireClosedFile(caller, source, Permissions.READ);
       source.checkUnlink(caller);
+      SnapshotCommands.checkMove(tables, source, target);
       if (!fileIds.add(sourceFile.getFileId())) {
         throw new ChainFsException(INVALID_ARGUMENT, "concat names a file twice: " + source.path());
       }
@@ -68,10 +70,10 @@ public final class ExtentCommands {
 
     for (ResolvedPath source : sources) {
       DirectoryEntry entry = source.getLastEntry();
-      tables.unlinkDeletedEntry(source, timeMillis);
+      SnapshotScope scope = tables.unlinkDeletedEntry(source, timeMillis);
       tables.usage.countConcat(source, target);
       tables.counters.addInodeCount(entry.inode(), -1);
-      file = tables.fileBlocks.moveExtents(entry.inode(), file);
+      file = tables.fileBlocks.moveExtents(entry.inode(), scope, file);
     }
     storeFile(target, file, EVENT_CLOSE, timeMillis);
   }
@@ -80,7 +82,8 @@ public final class ExtentCommands {
   public void appendExtents(Inode source, ResolvedPath target, long timeMillis) {
     storeFile(
         target,
-        tables.fileBlocks.moveExtents(source, target.getLastEntry().inode()),
+        tables.fileBlocks.moveExtents(
+            source, SnapshotScope.getDefaultInstance(), target.getLastEntry().inode()),
         EVENT_CLOSE,
         timeMillis);
   }

@@ -13,6 +13,7 @@ import io.chainfs.metadata.message.CommandResult;
 import io.chainfs.metadata.message.CreateCommand;
 import io.chainfs.metadata.message.Inode;
 import io.chainfs.metadata.message.OpenFile;
+import io.chainfs.metadata.message.SnapshotScope;
 import io.chainfs.metadata.message.Staging;
 import io.chainfs.metadata.message.TrashRecord;
 import io.chainfs.metadata.state.lease.WriterRecords;
@@ -246,6 +247,7 @@ public final class NamespaceCommands {
       destination.checkAbsent();
     }
     DirectoryEntry destinationParent = destination.requireParent();
+    SnapshotCommands.checkMove(tables, source, destination);
     Permissions.checkAccess(
         caller, destinationParent.inode(), Permissions.WRITE, destination.path());
     if (destination.exists()) {
@@ -253,6 +255,7 @@ public final class NamespaceCommands {
       if (entry.isDirectory()) {
         destination.requireDirectory();
         destination.checkNoChildren();
+        SnapshotCommands.checkDeletion(tables, destination);
       } else {
         tables.leases.checkClosed(destination);
       }
@@ -285,6 +288,9 @@ public final class NamespaceCommands {
       tables.unfencedDeletions.recordMovedInode(source);
     }
     tables.leases.attachStagedFiles(moved);
+    if (tables.snapshots.containsRoot(entry.getFileId())) {
+      tables.snapshots.indexAncestors();
+    }
     tables.usage.countMove(source, destination);
     tables.unfencedDeletions.recordMove(source.path(), destination.path());
     tables.events.recordRename(source, timeMillis);
@@ -298,6 +304,7 @@ public final class NamespaceCommands {
     if (!request.getRecursive()) {
       resolved.checkNoChildren();
     }
+    SnapshotCommands.checkDeletion(tables, resolved);
     if (tables.leases.getTree().containsInode(entry.getFileId())) {
       tables.unfencedDeletions.addDeletion(entry.getFileId(), resolved.path());
     }
@@ -305,7 +312,11 @@ public final class NamespaceCommands {
       trash.moveToTrash(resolved, caller.getUser(), /* expired= */ false, timeMillis);
       return CommandResult.getDefaultInstance();
     }
-    deleteEntry(resolved, timeMillis);
+    SnapshotScope scope = tables.unlinkDeletedEntry(resolved, timeMillis);
+    if (reclaimer.deferRelease(entry.inode(), scope)) {
+      return CommandResult.getDefaultInstance();
+    }
+    reclaimer.releaseInode(entry.inode(), scope);
     if (!tables.leases.getTree().updateParent(entry.getFileId())) {
       return CommandResult.getDefaultInstance();
     }
@@ -323,6 +334,7 @@ public final class NamespaceCommands {
     destination.checkAbsent();
     DirectoryEntry ancestor = destination.requireAncestor();
     Permissions.checkAccess(caller, ancestor.inode(), Permissions.WRITE, destination.path());
+    SnapshotCommands.checkMove(tables, source, destination);
     tables.quotas.checkGrowth(
         destination, List.of(source), 0, countMissingEntries(destination) - 1);
     new PathLimitCheck(namespace, tables.usage, destination.path()).checkMove(inode, originalPath);
@@ -461,8 +473,8 @@ public final class NamespaceCommands {
   }
 
   void deleteEntry(ResolvedPath resolved, long timeMillis) throws ChainFsException {
-    tables.unlinkDeletedEntry(resolved, timeMillis);
-    reclaimer.releaseInode(resolved.getLastEntry().inode());
+    reclaimer.releaseInode(
+        resolved.getLastEntry().inode(), tables.unlinkDeletedEntry(resolved, timeMillis));
   }
 
   /** Creates the missing directories below {@code ancestor} and returns the path's parent. */

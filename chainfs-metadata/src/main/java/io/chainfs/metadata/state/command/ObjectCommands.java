@@ -168,6 +168,7 @@ final class ObjectCommands {
       namespace.updateInode(entry, entry.inode().toBuilder().clearObject().build());
       return;
     }
+    SnapshotCommands.checkDeletion(tables, resolved);
     int lastDepth = resolved.getExistingDepth();
     int firstDepth = lastDepth;
     while (firstDepth - 1 > object.bucketDepth()
@@ -200,6 +201,7 @@ final class ObjectCommands {
     QuotaLimits quota = tables.usage.getUsageBelow(directory.getFileId()).getQuota();
     if (directory.getChildCount() > 1
         || directory.hasObject()
+        || tables.snapshots.containsRoot(directory.getFileId())
         || !ownerIsIrrelevant
         || !directory.getGroup().equals(parent.getGroup())
         || directory.getMode() != deriveDirectoryMode(parent)

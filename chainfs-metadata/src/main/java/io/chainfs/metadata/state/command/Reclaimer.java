@@ -6,13 +6,18 @@ import io.chainfs.metadata.message.BlockRecord;
 import io.chainfs.metadata.message.Inode;
 import io.chainfs.metadata.message.OpenFile;
 import io.chainfs.metadata.message.ReclaimTask;
+import io.chainfs.metadata.message.SnapshotScope;
 import io.chainfs.metadata.state.block.FileBlockIndex;
 import io.chainfs.metadata.state.lease.OpenFileTree;
 import io.chainfs.metadata.state.namespace.DirectoryEntry;
+import io.chainfs.metadata.state.namespace.Namespace;
 import io.chainfs.metadata.state.store.DurableQueue;
+import io.chainfs.metadata.state.store.RecordStore;
 import io.chainfs.metadata.state.store.Table;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.NavigableSet;
+import java.util.TreeSet;
 
 /** Frees unlinked inodes in bounded steps. Leases are revoked before anything else is freed. */
 public final class Reclaimer {
@@ -25,30 +30,61 @@ public final class Reclaimer {
   private final Tables tables;
   private final DurableQueue<ReclaimTask> tasks;
 
+  /** The deleted inodes that wait for the lease recovery of their open files. */
+  private final NavigableSet<Long> deferredFileIds = new TreeSet<>();
+
   public Reclaimer(Tables tables) {
     this.tables = tables;
     this.tasks = new DurableQueue<>(tables.records, Table.RECLAIM_TASKS, 0);
+    tables
+        .records
+        .loadTable(Table.DEFERRED_DELETIONS)
+        .forEach(id -> deferredFileIds.add(id.getValue()));
   }
 
   public boolean hasWork() {
-    return tasks.getSize() > 0;
+    return tasks.getSize() > 0
+        || tables.snapshots.hasDeletedSnapshots()
+        || deferredFileIds.stream().anyMatch(this::canRelease);
+  }
+
+  /**
+   * Keeps an unlinked inode without a parent if a snapshot may need its open blocks, and returns
+   * whether it did. As in the trash, the leader then recovers its leases. A later step frees it.
+   */
+  boolean deferRelease(Inode inode, SnapshotScope scope) {
+    long fileId = inode.getFileId();
+    if (isClosed(fileId) || tables.snapshots.findNewest(scope) == null) {
+      return false;
+    }
+    tables.namespace.addEntry(
+        new DirectoryEntry(Namespace.NO_PARENT_ID, ".deleted-" + fileId, inode));
+    tables.snapshots.storeScope(fileId, scope);
+    tables.leases.getTree().updateParent(fileId);
+    deferredFileIds.add(fileId);
+    tables.records.put(
+        Table.DEFERRED_DELETIONS,
+        Table.DEFERRED_DELETIONS.createKey(fileId),
+        RecordStore.wrapLong(fileId));
+    return true;
   }
 
   /** Frees or queues an unlinked inode, and returns the number of objects processed. */
-  public int releaseInode(Inode inode) {
+  public int releaseInode(Inode inode, SnapshotScope scope) {
     tables.counters.addInodeCount(inode, -1);
     if (inode.getDirectory()) {
-      tables.usage.removeDirectory(inode.getFileId());
+      tables.usage.removeDirectory(inode.getFileId(), scope);
       tables.retention.removeRule(inode.getFileId());
     }
     if (inode.getChildCount() > 0 || inode.getSealedBlockCount() > MAX_INLINE_BLOCKS) {
-      tasks.add(ReclaimTask.newBuilder().setInode(inode).build());
+      ReclaimTask.Builder task = ReclaimTask.newBuilder().setInode(inode);
+      tasks.add((scope.getRootId() == 0 ? task : task.setSnapshotScope(scope)).build());
       return 1;
     }
     tables
         .fileBlocks
         .listExtents(inode, 0, MAX_INLINE_BLOCKS)
-        .forEach(tables.fileBlocks::removeExtent);
+        .forEach(extent -> tables.fileBlocks.removeExtent(extent, scope));
     return 1 + inode.getSealedBlockCount();
   }
 
@@ -58,7 +94,7 @@ public final class Reclaimer {
     file.getBlockIdsList().forEach(tables.blocks::removeBlock);
     tables.leases.removeFile(file.getFileId());
     tables.namespace.removeEntry(entry);
-    releaseInode(entry.inode());
+    releaseInode(entry.inode(), SnapshotScope.getDefaultInstance());
   }
 
   /** Closes one step's open files at or below an unlinked inode, and records their blocks. */
@@ -89,13 +125,44 @@ public final class Reclaimer {
       revokeLeases(tree.getFirstUnlinkedInodeId());
       return;
     }
-    for (int budget = STEP_SIZE; budget > 0 && hasWork(); ) {
+    deferredFileIds.stream()
+        .filter(this::canRelease)
+        .limit(STEP_SIZE / MAX_INLINE_BLOCKS)
+        .toList()
+        .forEach(this::releaseDeferredInode);
+    if (tree.hasDeletedFiles()) {
+      return;
+    }
+    if (tables.snapshots.hasDeletedSnapshots()) {
+      tables.snapshotItems.releaseItems(STEP_SIZE, tables.blocks::removeBlock);
+    }
+    for (int budget = STEP_SIZE; budget > 0 && tasks.getSize() > 0; ) {
       ReclaimTask task = requireNonNull(tasks.getFirst());
       budget -=
           task.getInode().getDirectory()
               ? reclaimChildren(task, budget)
               : reclaimBlocks(task, budget);
     }
+  }
+
+  private boolean isClosed(long fileId) {
+    return !tables.leases.getTree().containsInode(fileId);
+  }
+
+  /** A recovery that cannot finish must not outlast the snapshots that need it. */
+  private boolean canRelease(long deferredFileId) {
+    return isClosed(deferredFileId)
+        || tables.snapshots.findNewest(tables.snapshots.findScope(deferredFileId)) == null;
+  }
+
+  private void releaseDeferredInode(long fileId) {
+    DirectoryEntry entry = requireNonNull(tables.namespace.findEntry(fileId));
+    SnapshotScope scope = tables.snapshots.findScope(fileId);
+    deferredFileIds.remove(fileId);
+    tables.records.delete(Table.DEFERRED_DELETIONS.createKey(fileId));
+    tables.namespace.removeEntry(entry);
+    releaseInode(entry.inode(), scope);
+    tables.leases.getTree().updateParent(fileId);
   }
 
   private int reclaimChildren(ReclaimTask task, int budget) {
@@ -105,8 +172,8 @@ public final class Reclaimer {
     int removedCount = 0;
     while (removedCount < children.size() && cost < budget) {
       DirectoryEntry child = children.get(removedCount++);
-      tables.namespace.removeEntry(child);
-      cost += releaseInode(child.inode());
+      tables.namespace.removeEntry(child, task::getSnapshotScope);
+      cost += releaseInode(child.inode(), task.getSnapshotScope());
     }
     long remainingCount = task.getInode().getChildCount() - removedCount;
     if (remainingCount == 0) {
@@ -124,7 +191,7 @@ public final class Reclaimer {
   private int reclaimBlocks(ReclaimTask task, int budget) {
     List<FileBlockIndex.Extent> extents =
         tables.fileBlocks.listExtents(task.getInode(), task.getLastEndOffset(), budget);
-    extents.forEach(tables.fileBlocks::removeExtent);
+    extents.forEach(extent -> tables.fileBlocks.removeExtent(extent, task.getSnapshotScope()));
     long endOffset = extents.get(extents.size() - 1).getEndOffset();
     if (endOffset == task.getInode().getSealedLength()) {
       tasks.removeFirst();

@@ -63,8 +63,7 @@ public final class RetentionCommands {
       if (useTrash) {
         trash.moveToTrash(resolved, file.getOwner(), /* expired= */ true, timeMillis);
       } else {
-        tables.unlinkDeletedEntry(resolved, timeMillis);
-        reclaimer.releaseInode(file);
+        reclaimer.releaseInode(file, tables.unlinkDeletedEntry(resolved, timeMillis));
       }
     }
   }

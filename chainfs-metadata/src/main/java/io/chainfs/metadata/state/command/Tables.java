@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.chainfs.metadata.audit.AuditLog;
 import io.chainfs.metadata.kv.KeyValueStore;
 import io.chainfs.metadata.message.OpenFile;
+import io.chainfs.metadata.message.SnapshotScope;
 import io.chainfs.metadata.state.block.BlockTable;
 import io.chainfs.metadata.state.block.FileBlockIndex;
 import io.chainfs.metadata.state.block.Quarantine;
@@ -27,6 +28,8 @@ import io.chainfs.metadata.state.object.AccessKeyTable;
 import io.chainfs.metadata.state.object.UploadTable;
 import io.chainfs.metadata.state.replica.RepairIndex;
 import io.chainfs.metadata.state.replica.ReplicaIndex;
+import io.chainfs.metadata.state.snapshot.SnapshotItems;
+import io.chainfs.metadata.state.snapshot.SnapshotTable;
 import io.chainfs.metadata.state.store.Counters;
 import io.chainfs.metadata.state.store.Notifications;
 import io.chainfs.metadata.state.store.RecordStore;
@@ -38,6 +41,8 @@ public final class Tables {
   public final AuditLog audit = new AuditLog();
   public final RecordStore records;
   public final Counters counters;
+  public final SnapshotTable snapshots;
+  public final SnapshotItems snapshotItems;
   public final UsageTable usage;
   public final Namespace namespace;
   public final Quotas quotas;
@@ -61,8 +66,10 @@ public final class Tables {
   public Tables(KeyValueStore store, int cacheCapacity) {
     records = new RecordStore(store, cacheCapacity);
     counters = new Counters(records);
-    usage = new UsageTable(records, counters);
-    namespace = new Namespace(records, usage);
+    snapshots = new SnapshotTable(records, counters);
+    snapshotItems = new SnapshotItems(records, snapshots);
+    usage = new UsageTable(records, counters, snapshots, snapshotItems);
+    namespace = new Namespace(records, usage, snapshots, snapshotItems);
 
     retention = new RetentionTable(records);
     trash = new TrashTable(records);
@@ -75,7 +82,7 @@ public final class Tables {
     quarantine = new Quarantine(records, counters, nodes);
     blocks =
         new BlockTable(records, counters, replicas, quarantine, repairs, leases, notifications);
-    fileBlocks = new FileBlockIndex(records, blocks);
+    fileBlocks = new FileBlockIndex(records, blocks, snapshots, snapshotItems);
     unfencedDeletions = new UnfencedDeletions(records, counters);
     revokedBlocks = new RevokedBlocks(records, counters, unfencedDeletions);
     events = new EventRecorder(new EventLog(records, counters), namespace, leases, counters);
@@ -84,10 +91,14 @@ public final class Tables {
     accessKeys = new AccessKeyTable(records);
   }
 
-  /** Takes an existing path other than the root out of the live tree, other than by a rename. */
-  void unlinkDeletedEntry(ResolvedPath resolved, long timeMillis) throws ChainFsException {
+  /**
+   * Takes an existing path other than the root out of the live tree, other than by a rename.
+   * Returns the snapshots that may contain it.
+   */
+  SnapshotScope unlinkDeletedEntry(ResolvedPath resolved, long timeMillis) throws ChainFsException {
     namespace.unlinkChild(resolved.requireParent(), resolved.getLastEntry(), timeMillis);
     events.recordDeletion(resolved, timeMillis);
+    return snapshots.findScope(resolved.getLastEntry().parentId());
   }
 
   /** Returns the entry of an open file that is not deleted. */

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.chainfs.metadata.message.Caller;
 import io.chainfs.metadata.message.ExpireTrashCommand;
+import io.chainfs.metadata.message.SnapshotScope;
 import io.chainfs.metadata.message.TrashRecord;
 import io.chainfs.metadata.state.deletion.TrashTable;
 import io.chainfs.metadata.state.namespace.DirectoryEntry;
@@ -33,11 +34,12 @@ public final class TrashCommands {
   public void moveToTrash(ResolvedPath resolved, String user, boolean expired, long timeMillis)
       throws ChainFsException {
     DirectoryEntry entry = resolved.getLastEntry();
-    tables.unlinkDeletedEntry(resolved, timeMillis);
+    SnapshotScope scope = tables.unlinkDeletedEntry(resolved, timeMillis);
     long trashId = tables.counters.issueStamp();
     DirectoryEntry trashed =
         new DirectoryEntry(Namespace.NO_PARENT_ID, ".trash-" + trashId, entry.inode());
     namespace.addEntry(trashed);
+    tables.snapshots.storeScope(entry.getFileId(), scope);
     tables.quotas.chargeTrashEntry(resolved, trashed);
     tables.leases.getTree().updateParent(entry.getFileId());
     tables.trash.addEntry(
@@ -78,8 +80,11 @@ public final class TrashCommands {
     tables.audit.recordMutation(caller, operation, record.getInfo().getPath());
     DirectoryEntry entry = requireNonNull(namespace.findEntry(record.getFileId()));
     tables.trash.removeEntry(record);
+    SnapshotScope scope = tables.snapshots.findScope(entry.getFileId());
     namespace.removeEntry(entry);
-    reclaimer.releaseInode(entry.inode());
-    tables.leases.getTree().updateParent(entry.getFileId());
+    if (!reclaimer.deferRelease(entry.inode(), scope)) {
+      reclaimer.releaseInode(entry.inode(), scope);
+      tables.leases.getTree().updateParent(entry.getFileId());
+    }
   }
 }

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.chainfs.metadata.message.Caller;
 import io.chainfs.metadata.message.Inode;
 import io.chainfs.metadata.message.OpenFile;
+import io.chainfs.metadata.message.SnapshotScope;
 import io.chainfs.metadata.message.UploadRecord;
 import io.chainfs.metadata.message.UsageRecord;
 import io.chainfs.metadata.state.namespace.DirectoryEntry;
@@ -107,7 +108,7 @@ final class UploadCommands {
     if (replaced != null) {
       namespace.unlinkChild(
           directory, new DirectoryEntry(directory.getFileId(), name, replaced), timeMillis);
-      reclaimer.releaseInode(replaced);
+      reclaimer.releaseInode(replaced, SnapshotScope.getDefaultInstance());
     }
     tables.leases.removeFile(file.getFileId());
     namespace.removeEntry(staged);
@@ -150,13 +151,14 @@ final class UploadCommands {
     tables.counters.addInodeCount(file, 1 - parts.size());
     for (DirectoryEntry part : parts) {
       namespace.removeEntry(part);
-      file = tables.fileBlocks.moveExtents(part.inode(), file);
+      file = tables.fileBlocks.moveExtents(part.inode(), SnapshotScope.getDefaultInstance(), file);
     }
     namespace.removeEntry(directory);
     reclaimer.releaseInode(
         directory.inode().toBuilder()
             .setChildCount(directory.inode().getChildCount() - parts.size())
-            .build());
+            .build(),
+        SnapshotScope.getDefaultInstance());
     int parentMode = Permissions.deriveParentMode(ancestor.inode().getMode(), file.getMode());
     DirectoryEntry parent =
         commands.createAncestors(caller, resolved, ancestor, parentMode, timeMillis);
@@ -177,7 +179,7 @@ final class UploadCommands {
     DirectoryEntry directory = getDirectory(upload);
     tables.uploads.removeUpload(upload);
     namespace.removeEntry(directory);
-    reclaimer.releaseInode(directory.inode());
+    reclaimer.releaseInode(directory.inode(), SnapshotScope.getDefaultInstance());
   }
 
   private List<DirectoryEntry> requireParts(ChangeObjectRequest request) throws ChainFsException {

@@ -6,17 +6,23 @@ import static java.util.Objects.requireNonNullElse;
 import io.chainfs.metadata.message.Caller;
 import io.chainfs.metadata.message.Inode;
 import io.chainfs.metadata.message.InodeLink;
+import io.chainfs.metadata.message.SnapshotScope;
+import io.chainfs.metadata.state.snapshot.SnapshotItems;
+import io.chainfs.metadata.state.snapshot.SnapshotTable;
 import io.chainfs.metadata.state.store.Counters;
 import io.chainfs.metadata.state.store.Key;
 import io.chainfs.metadata.state.store.RecordStore;
 import io.chainfs.metadata.state.store.Table;
 import io.chainfs.protocol.ChainFsException;
+import io.chainfs.protocol.SnapshotMethods;
+import io.chainfs.protocol.message.ErrorCode;
 import io.chainfs.protocol.message.FileInfo;
 import io.chainfs.protocol.message.ObjectAttributes;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The directory tree. An inode is stored in its directory entry, so a listing is one scan. */
@@ -39,9 +45,15 @@ public final class Namespace {
 
   private final RecordStore records;
   private final UsageTable usage;
+  private final SnapshotTable snapshots;
+  private final SnapshotItems snapshotItems;
+
   private Consumer<DirectoryEntry> entryListener = entry -> {};
 
-  public Namespace(RecordStore records, UsageTable usage) {
+  public Namespace(
+      RecordStore records, UsageTable usage, SnapshotTable snapshots, SnapshotItems snapshotItems) {
+    this.snapshots = snapshots;
+    this.snapshotItems = snapshotItems;
     this.usage = usage;
     this.records = records;
   }
@@ -89,7 +101,7 @@ public final class Namespace {
     return resolvePath(caller, getRoot(), FilePath.parse(text));
   }
 
-  /** Looks up {@code path} relative to {@code root}. */
+  /** Looks up {@code path} relative to {@code root}. Refuses a path that leads into snapshots. */
   public ResolvedPath resolvePath(Caller caller, DirectoryEntry root, FilePath path)
       throws ChainFsException {
     List<DirectoryEntry> entries = new ArrayList<>(path.getDepth() + 1);
@@ -100,6 +112,10 @@ public final class Namespace {
         break;
       }
       Permissions.checkAccess(caller, entry.inode(), Permissions.EXECUTE, path);
+      if (name.equals(SnapshotMethods.DIRECTORY_NAME)
+          && snapshots.findRoot(entry.getFileId()) != null) {
+        throw new ChainFsException(ErrorCode.PERMISSION_DENIED, "snapshots are read-only: " + path);
+      }
       Inode child = findChild(entry.getFileId(), name);
       if (child == null) {
         break;
@@ -202,7 +218,7 @@ public final class Namespace {
 
   /** Stores an entry without updating its parent. */
   public void addEntry(DirectoryEntry entry) {
-    updateInode(entry, entry.inode());
+    storeInode(entry, entry.inode());
     records.put(
         Table.INODE_LINKS,
         Table.INODE_LINKS.createKey(entry.getFileId()),
@@ -211,6 +227,12 @@ public final class Namespace {
 
   /** Removes an entry without updating its parent. */
   public void removeEntry(DirectoryEntry entry) {
+    removeEntry(entry, () -> snapshots.findScope(entry.parentId()));
+  }
+
+  /** Removes an entry whose scope is known, also below a directory that is already unlinked. */
+  public void removeEntry(DirectoryEntry entry, Supplier<SnapshotScope> scope) {
+    snapshotItems.saveEntry(entry.getKey(), scope);
     if (entry.parentId() == NO_PARENT_ID) {
       usage.releaseTrashBytes(entry);
     }
@@ -222,7 +244,18 @@ public final class Namespace {
   /** {@code entry} must have the stored length of its file. */
   public void updateInode(DirectoryEntry entry, Inode inode) {
     usage.addLength(entry, inode.getSealedLength() - entry.inode().getSealedLength());
-    records.put(Table.DIRECTORY_ENTRIES, entry.getKey(), inode);
+    snapshotItems.saveEntry(entry.getKey(), () -> snapshots.findScope(entry.parentId()));
+    storeInode(entry, inode);
+  }
+
+  private void storeInode(DirectoryEntry entry, Inode inode) {
+    long epoch = snapshots.getEpoch();
+    records.put(
+        Table.DIRECTORY_ENTRIES,
+        entry.getKey(),
+        inode.getSnapshotEpoch() == epoch
+            ? inode
+            : inode.toBuilder().setSnapshotEpoch(epoch).build());
     entryListener.accept(entry);
   }
 

@@ -6,8 +6,11 @@ import static java.util.Objects.requireNonNullElse;
 import com.google.protobuf.ByteString;
 import io.chainfs.metadata.message.Inode;
 import io.chainfs.metadata.message.InodeLink;
+import io.chainfs.metadata.message.SnapshotScope;
 import io.chainfs.metadata.message.UsageRecord;
 import io.chainfs.metadata.message.UsageScan;
+import io.chainfs.metadata.state.snapshot.SnapshotItems;
+import io.chainfs.metadata.state.snapshot.SnapshotTable;
 import io.chainfs.metadata.state.store.Counters;
 import io.chainfs.metadata.state.store.Key;
 import io.chainfs.metadata.state.store.RecordStore;
@@ -28,9 +31,18 @@ public final class UsageTable {
 
   private final RecordStore records;
   private final Counters counters;
+  private final SnapshotTable snapshots;
+  private final SnapshotItems snapshotItems;
+
   private UsageScan scan;
 
-  public UsageTable(RecordStore records, Counters counters) {
+  public UsageTable(
+      RecordStore records,
+      Counters counters,
+      SnapshotTable snapshots,
+      SnapshotItems snapshotItems) {
+    this.snapshots = snapshots;
+    this.snapshotItems = snapshotItems;
     this.records = records;
     this.counters = counters;
     scan =
@@ -190,7 +202,8 @@ public final class UsageTable {
     records.put(Table.USAGE, Table.USAGE.createKey(directoryId), usage);
   }
 
-  public void removeDirectory(long directoryId) {
+  public void removeDirectory(long directoryId, SnapshotScope scope) {
+    snapshotItems.saveUsage(directoryId, () -> scope);
     records.delete(Table.USAGE.createKey(directoryId));
   }
 
@@ -211,9 +224,14 @@ public final class UsageTable {
       depth++;
       pathBytes += FilePath.getComponentBytes(name);
       UsageRecord usage = getUsageBelow(id);
+      if (usage.getSnapshotEpoch() < snapshots.getEpoch()) {
+        long directoryId = id;
+        snapshotItems.saveUsage(directoryId, () -> snapshots.findScope(directoryId));
+      }
       storeUsage(
           id,
           usage.toBuilder()
+              .setSnapshotEpoch(snapshots.getEpoch())
               .setSealedLength(usage.getSealedLength() + sign * change.getSealedLength())
               .setFileCount(usage.getFileCount() + sign * change.getFileCount())
               .setDirectoryCount(usage.getDirectoryCount() + sign * change.getDirectoryCount())

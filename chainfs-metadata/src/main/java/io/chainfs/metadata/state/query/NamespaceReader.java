@@ -73,16 +73,28 @@ public final class NamespaceReader {
   private static final int MAX_LISTED_OPEN_FILES = 16_384;
 
   private final Tables tables;
+  private final SnapshotReader snapshots;
 
   public NamespaceReader(Tables tables) {
     this.tables = tables;
+    snapshots = new SnapshotReader(tables);
+  }
+
+  public SnapshotReader getSnapshots() {
+    return snapshots;
   }
 
   public FileInfo getStatus(Caller caller, String path) throws ChainFsException {
+    SnapshotPath saved = snapshots.resolvePath(caller, path);
+    if (saved != null) {
+      return SnapshotReader.createFileInfo(
+          tables, saved.snapshot(), saved.resolved().path().toString(), saved.getInode());
+    }
     ResolvedPath resolved = tables.namespace.resolvePath(caller, path);
     return createFileInfo(resolved.path().toString(), resolved.requireEntry().inode());
   }
 
+  /** Lists the live tree or the trash. See {@link SnapshotReader#startListing}. */
   public ListDirectoryResponse listDirectory(Caller caller, ListDirectoryRequest request)
       throws ChainFsException {
     int pageSize = getPageSize(request.getLimit());
@@ -110,6 +122,13 @@ public final class NamespaceReader {
   public BlockPage findBlocks(Caller caller, LocateBlocksRequest request) throws ChainFsException {
     int pageSize = getPageSize(request.getLimit());
     Arguments.checkRange("offset", request.getOffset(), 0, Long.MAX_VALUE);
+    SnapshotPath saved =
+        request.getFileId() == 0
+            ? snapshots.resolvePath(caller, request.getPath())
+            : snapshots.resolveFileId(caller, request.getFileId());
+    if (saved != null) {
+      return findSnapshotBlocks(caller, request, saved);
+    }
     if (request.getLengthOnly() && isPathDenied(caller, request.getFileId())) {
       throw new ChainFsException(
           FILE_NOT_FOUND, "no such open file: fileId=" + request.getFileId());
@@ -123,11 +142,7 @@ public final class NamespaceReader {
         request.getLengthOnly()
             ? resolved.requireFile().inode()
             : requireReadableFile(caller, resolved);
-    if (request.hasTruncationCount()
-        && request.getTruncationCount() != tables.counters.getTruncationCount(file)) {
-      throw new ChainFsException(
-          FILE_TRUNCATED, "file was truncated after it was opened: " + resolved.path());
-    }
+    checkTruncationCount(request, resolved);
     List<FileBlockIndex.Extent> extents =
         new ArrayList<>(tables.fileBlocks.listExtents(file, request.getOffset(), pageSize + 1));
     // No offset selects an open block other than the first, so a page holds all of them or none.
@@ -148,6 +163,47 @@ public final class NamespaceReader {
     }
     return createBlockPage(
         LocateBlocksResponse.newBuilder().setFile(info).setHasMore(hasMore), extents);
+  }
+
+  /** An extent in a snapshot is final even while its block is open, so readers get it as sealed. */
+  private BlockPage findSnapshotBlocks(
+      Caller caller, LocateBlocksRequest request, SnapshotPath saved) throws ChainFsException {
+    ResolvedPath resolved =
+        request.getFileId() == 0 ? saved.resolved() : hideUnlistableNames(caller, saved.resolved());
+    Inode file = requireReadableFile(caller, resolved);
+    checkTruncationCount(request, resolved);
+    int pageSize = getPageSize(request.getLimit());
+    List<FileBlockIndex.Extent> extents =
+        snapshots.listExtents(saved, request.getOffset(), pageSize + 1);
+    return createBlockPage(
+        LocateBlocksResponse.newBuilder()
+            .setFile(
+                SnapshotReader.createFileInfo(
+                    tables, saved.snapshot(), resolved.path().toString(), file))
+            .setHasMore(extents.size() > pageSize),
+        extents.stream()
+            .limit(pageSize)
+            .map(
+                extent ->
+                    new FileBlockIndex.Extent(
+                        extent.fileOffset(),
+                        extent.length(),
+                        extent.block().toBuilder()
+                            .setSealed(true)
+                            .clearCapacity()
+                            .clearVisibleLength()
+                            .build()))
+            .toList());
+  }
+
+  private void checkTruncationCount(LocateBlocksRequest request, ResolvedPath file)
+      throws ChainFsException {
+    if (request.hasTruncationCount()
+        && request.getTruncationCount()
+            != tables.counters.getTruncationCount(file.getLastEntry().inode())) {
+      throw new ChainFsException(
+          FILE_TRUNCATED, "file was truncated after it was opened: " + file.path());
+    }
   }
 
   /** Returns the open blocks of an entry of a listing from the same state. */
@@ -189,6 +245,11 @@ public final class NamespaceReader {
 
   public UsageReport reportUsage(Caller caller, GetUsageRequest request) throws ChainFsException {
     tables.usage.checkComplete();
+    SnapshotPath saved = snapshots.resolvePath(caller, request.getPath());
+    if (saved != null) {
+      return new UsageReport(
+          snapshots.reportUsage(caller, saved, request.getListOpenFiles()), List.of());
+    }
     ResolvedPath resolved = tables.namespace.resolvePath(caller, request.getPath());
     Inode inode = resolved.requireEntry().inode();
     if (inode.getDirectory()) {
@@ -205,6 +266,7 @@ public final class NamespaceReader {
                 tables.leases.getTree().getUsage(inode.getFileId()).reservedBytes()
                     + usage.getUploadBytes())
             .setTrashBytes(usage.getTrashBytes())
+            .setSnapshotBytes(snapshots.sumRetainedBytes(inode.getFileId()))
             .setInternalMoveCount(usage.getInternalMoveCount())
             .setInternalConcatCount(usage.getInternalConcatCount())
             .setArrivalCount(usage.getArrivalCount())
@@ -318,6 +380,16 @@ public final class NamespaceReader {
       Caller caller, String path, long trashId, int startBlockIndex, int limit)
       throws ChainFsException {
     Arguments.checkRange("startBlockIndex", startBlockIndex, 0, Integer.MAX_VALUE);
+    SnapshotPath saved = trashId == 0 ? snapshots.resolvePath(caller, path) : null;
+    if (saved != null) {
+      requireReadableFile(caller, saved.resolved());
+      // Block offsets are not saved, so each page starts at the first extent.
+      int extentCount = (int) Math.min((long) startBlockIndex + limit, Integer.MAX_VALUE);
+      return snapshots.listExtents(saved, 0, extentCount).stream()
+          .skip(startBlockIndex)
+          .map(FileBlockIndex.Extent::block)
+          .toList();
+    }
     Inode file = requireReadableFile(caller, resolvePath(caller, path, trashId));
     long offset = tables.fileBlocks.getFileOffset(file, startBlockIndex);
     return Stream.concat(
@@ -341,7 +413,11 @@ public final class NamespaceReader {
           FILE_NOT_FOUND,
           String.format(Locale.ROOT, "directoryId=%d is no longer at %s", directoryId, path));
     }
-    return block -> isReadableDescendant(caller, block.getFileId(), directoryId);
+    return block ->
+        block.getSnapshotRootId() == 0
+            ? isReadableDescendant(caller, block.getFileId(), directoryId)
+            : !caller.getRestricted()
+                && tables.snapshots.listRootIds(directoryId).contains(block.getSnapshotRootId());
   }
 
   private boolean isReadableDescendant(Caller caller, long fileId, long directoryId) {

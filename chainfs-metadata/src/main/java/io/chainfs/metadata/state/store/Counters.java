@@ -1,6 +1,7 @@
 package io.chainfs.metadata.state.store;
 
 import com.google.protobuf.ByteString;
+import io.chainfs.metadata.message.FileIdGap;
 import io.chainfs.metadata.message.Inode;
 import io.chainfs.metadata.message.LogEntry;
 import io.chainfs.metadata.message.StateSummary;
@@ -21,6 +22,9 @@ public final class Counters {
   /** Spreads the 31 bits of a history ID over 2^35 block IDs. */
   private static final long BLOCK_ID_SKIP_FACTOR = 16;
 
+  /** Snapshots' file IDs follow this one, and stay below 2^53, which JSON numbers hold exactly. */
+  private static final long SNAPSHOT_FILE_ID_BASE = 1L << 52;
+
   private final RecordStore records;
   private final StateSummary.Builder summary;
 
@@ -32,7 +36,57 @@ public final class Counters {
   }
 
   public long issueFileId() {
-    return summary.setLastFileId(Math.max(ROOT_ID, summary.getLastFileId()) + 1).getLastFileId();
+    return summary.setLastFileId(getLastFileId() + 1).getLastFileId();
+  }
+
+  private long getLastFileId() {
+    return Math.max(ROOT_ID, summary.getLastFileId());
+  }
+
+  /** Counts the file IDs that have been issued. */
+  public long getFileIdCount() {
+    return getFileIdIndex(getLastFileId());
+  }
+
+  /** Returns the position of an ID among the issued ones, from 1. */
+  public long getFileIdIndex(long fileId) {
+    long index = fileId;
+    for (FileIdGap gap : summary.getFileIdGapsList()) {
+      index -= gap.getStart() < fileId ? gap.getLength() : 0;
+    }
+    return index;
+  }
+
+  /** The inverse of {@link #getFileIdIndex}. */
+  public long getFileIdAt(long index) {
+    long fileId = index;
+    for (FileIdGap gap : summary.getFileIdGapsList()) {
+      fileId += gap.getStart() < fileId ? gap.getLength() : 0;
+    }
+    return fileId;
+  }
+
+  /** Reserves the {@code count} IDs above the result. */
+  public long reserveSnapshotFileIds(long count) {
+    long base = SNAPSHOT_FILE_ID_BASE + summary.getSnapshotFileIdCount();
+    summary.setSnapshotFileIdCount(summary.getSnapshotFileIdCount() + count);
+    return base;
+  }
+
+  public long issueSnapshotId() {
+    return summary.setLastSnapshotId(getLastSnapshotId() + 1).getLastSnapshotId();
+  }
+
+  public long getLastSnapshotId() {
+    return summary.getLastSnapshotId();
+  }
+
+  public void addSnapshotCount(int delta) {
+    summary.setSnapshotCount(summary.getSnapshotCount() + delta);
+  }
+
+  public void addSnapshotBytes(long delta) {
+    summary.setSnapshotBytes(summary.getSnapshotBytes() + delta);
   }
 
   public long issueBlockId() {
@@ -68,6 +122,10 @@ public final class Counters {
   }
 
   public void recordRestore(long floor) {
+    if (getFeatureLevel().allowsSnapshots() && floor > getLastFileId()) {
+      summary.addFileIdGaps(
+          FileIdGap.newBuilder().setStart(getLastFileId()).setLength(floor - getLastFileId()));
+    }
     raiseIdentifiers(floor);
     // The increment orders the source's own quarantine records before the restore.
     long restoreMillis = summary.getElapsedMillis() + 1;

@@ -42,6 +42,7 @@ public enum FeatureLevel {
     return switch (command.getOperationCase()) {
       case APPEND_STAGED, EXPIRE_EVENTS, SET_STANDBY, UPDATE_REPLICATION -> LEVEL_5;
       case CHANGE_OBJECT, EXPIRE_UPLOADS, CREATE_ACCESS_KEY, DELETE_ACCESS_KEY -> LEVEL_5;
+      case CREATE_SNAPSHOT, DELETE_SNAPSHOT, SET_SNAPSHOT_SCHEDULE -> LEVEL_5;
       case APPEND -> command.getAppend().hasMaxStamp() ? LEVEL_5 : LEVEL_1;
       case START_RECOVERY -> command.getStartRecovery().hasMaxStamp() ? LEVEL_5 : LEVEL_1;
       default -> LEVEL_1;
@@ -245,6 +246,10 @@ public enum FeatureLevel {
 
   /** The digest omits the text of a cached error, so that releases may word it differently. */
   public boolean hashesOnlyErrorCodes() {
+    return isAtLeast(LEVEL_5);
+  }
+
+  public boolean allowsSnapshots() {
     return isAtLeast(LEVEL_5);
   }
 }

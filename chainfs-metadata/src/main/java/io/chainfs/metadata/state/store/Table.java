@@ -17,6 +17,9 @@ import io.chainfs.metadata.message.QuarantineRecord;
 import io.chainfs.metadata.message.QueueBounds;
 import io.chainfs.metadata.message.ReclaimTask;
 import io.chainfs.metadata.message.Revocation;
+import io.chainfs.metadata.message.SnapshotItem;
+import io.chainfs.metadata.message.SnapshotRecord;
+import io.chainfs.metadata.message.SnapshotRoot;
 import io.chainfs.metadata.message.StateSummary;
 import io.chainfs.metadata.message.TrashRecord;
 import io.chainfs.metadata.message.UnfencedDeletion;
@@ -94,6 +97,20 @@ public record Table<M extends MessageLite>(
       new Table<>('K', CommandResult.class, CommandResult.parser(), false);
   public static final Table<ClientExpiryCheck> CLIENT_EXPIRY_CHECKS =
       new Table<>('E', ClientExpiryCheck.class, ClientExpiryCheck.parser(), true);
+  public static final Table<SnapshotRoot> SNAPSHOT_ROOTS =
+      new Table<>('r', SnapshotRoot.class, SnapshotRoot.parser(), false);
+  public static final Table<SnapshotRecord> SNAPSHOTS =
+      new Table<>('s', SnapshotRecord.class, SnapshotRecord.parser(), false);
+  public static final Table<SnapshotItem> SNAPSHOT_ITEMS =
+      new Table<>('l', SnapshotItem.class, SnapshotItem.parser(), false);
+  public static final Table<Inode> SAVED_ENTRIES =
+      new Table<>('d', Inode.class, Inode.parser(), false);
+  public static final Table<ExtentRecord> SAVED_EXTENTS =
+      new Table<>('f', ExtentRecord.class, ExtentRecord.parser(), false);
+  public static final Table<UsageRecord> SAVED_USAGE =
+      new Table<>('u', UsageRecord.class, UsageRecord.parser(), false);
+  public static final Table<Int64Record> DEFERRED_DELETIONS =
+      new Table<>('o', Int64Record.class, Int64Record.parser(), false);
   static final Table<QueueBounds> QUEUE_BOUNDS =
       new Table<>('Q', QueueBounds.class, QueueBounds.parser(), true);
   static final Table<Int64Record> ROW_COUNTS =
