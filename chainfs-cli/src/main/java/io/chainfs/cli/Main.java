@@ -32,6 +32,7 @@ import io.chainfs.cli.server.MetadataCommand;
 import io.chainfs.cli.server.MountCommand;
 import io.chainfs.cli.server.StorageCommand;
 import io.chainfs.cli.support.ErrorReporter;
+import io.chainfs.cli.sync.SyncCommand;
 import io.chainfs.cli.transfer.AppendCommand;
 import io.chainfs.cli.transfer.CatCommand;
 import io.chainfs.cli.transfer.CopyCommand;
@@ -164,6 +165,7 @@ public final class Main {
     factories.put("df", DiskFreeCommand::new);
     factories.put("mkdir", MakeDirectoryCommand::new);
     factories.put("cp", CopyCommand::new);
+    factories.put("sync", SyncCommand::new);
     factories.put("mv", MoveCommand::new);
     factories.put("rm", RemoveCommand::new);
     factories.put("trash", TrashCommand::new);

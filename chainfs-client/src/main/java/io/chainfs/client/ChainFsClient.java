@@ -580,30 +580,40 @@ public final class ChainFsClient implements Closeable {
   }
 
   public void setMode(String path, int mode) throws IOException {
-    setAttributes(SetAttributesRequest.newBuilder().setPath(path).setMode(mode));
+    setAttributes(path, new FileAttributes(null, null, mode, null, null, null));
   }
 
   /** A null argument leaves its attribute unchanged. */
   public void setOwner(String path, @Nullable String owner, @Nullable String group)
       throws IOException {
-    SetAttributesRequest.Builder request = SetAttributesRequest.newBuilder().setPath(path);
-    Optional.ofNullable(owner).ifPresent(request::setOwner);
-    Optional.ofNullable(group).ifPresent(request::setGroup);
-    setAttributes(request);
+    setAttributes(path, new FileAttributes(owner, group, null, null, null, null));
   }
 
   /** A null argument leaves its attribute unchanged. */
   public void setTimes(
       String path, @Nullable Instant modificationTime, @Nullable Instant accessTime)
       throws IOException {
+    setAttributes(path, new FileAttributes(null, null, null, modificationTime, accessTime, null));
+  }
+
+  /** Sets several attributes atomically. An origin tag needs feature level 5. */
+  public void setAttributes(String path, FileAttributes attributes) throws IOException {
+    PathArguments.checkEncoding(path);
     SetAttributesRequest.Builder request = SetAttributesRequest.newBuilder().setPath(path);
-    if (modificationTime != null) {
-      request.setModificationTimeMillis(modificationTime.toEpochMilli());
+    Optional.ofNullable(attributes.owner()).ifPresent(request::setOwner);
+    Optional.ofNullable(attributes.group()).ifPresent(request::setGroup);
+    Optional.ofNullable(attributes.mode()).ifPresent(request::setMode);
+    Optional.ofNullable(attributes.modificationTime())
+        .map(Instant::toEpochMilli)
+        .ifPresent(request::setModificationTimeMillis);
+    Optional.ofNullable(attributes.accessTime())
+        .map(Instant::toEpochMilli)
+        .ifPresent(request::setAccessTimeMillis);
+    Optional.ofNullable(attributes.originTag()).ifPresent(request::setOriginTag);
+    if (request.hasOriginTag()) {
+      checkFeatureLevel(5);
     }
-    if (accessTime != null) {
-      request.setAccessTimeMillis(accessTime.toEpochMilli());
-    }
-    setAttributes(request);
+    LoopCalls.callCancelable(client, scope -> scope.setAttributes(request.build()));
   }
 
   public List<BlockLocation> getBlockLocations(String path) throws IOException {
@@ -684,10 +694,5 @@ public final class ChainFsClient implements Closeable {
     if (!view) {
       loop.execute(client::close);
     }
-  }
-
-  private void setAttributes(SetAttributesRequest.Builder request) throws IOException {
-    PathArguments.checkEncoding(request.getPath());
-    LoopCalls.callCancelable(client, scope -> scope.setAttributes(request.build()));
   }
 }

@@ -13,6 +13,8 @@ import java.util.List;
  *     storage nodes were not asked or did not answer
  * @param open whether a writer or a lease recovery holds the file's lease
  * @param mode the POSIX permission bits
+ * @param truncationCount changes with each truncate of the file, and each restore of the metadata
+ * @param originTag the value by which {@code chainfs sync} recognizes its copy, or 0
  */
 public record FileStatus(
     String path,
@@ -26,7 +28,9 @@ public record FileStatus(
     Instant accessTime,
     String owner,
     String group,
-    int mode) {
+    int mode,
+    long truncationCount,
+    long originTag) {
   /** Returns whether the mode gives an ordinary user all bits of {@code access}: 4, 2 and 1. */
   public boolean grantsAccess(String user, List<String> groups, int access) {
     int shift = owner.equals(user) ? 6 : groups.contains(group) ? 3 : 0;

@@ -302,6 +302,8 @@ final class StatusReader {
         Instant.ofEpochMilli(file.getAccessTimeMillis()),
         file.getOwner(),
         file.getGroup(),
-        file.getMode());
+        file.getMode(),
+        file.getTruncationCount(),
+        file.getOriginTag());
   }
 }

@@ -54,6 +54,12 @@ public record RemotePath(ChainFsClient client, String path) {
     return client == other.client || getClusterIdentity().equals(other.getClusterIdentity());
   }
 
+  /** Returns whether {@code other} is this path or below it, in the same cluster. */
+  public boolean contains(RemotePath other) throws IOException {
+    return (path.equals("/") || (other.path + "/").startsWith(path + "/"))
+        && isInSameCluster(other);
+  }
+
   private String getClusterIdentity() throws IOException {
     return client.getAdmin().getClusterSummary().getClusterUuid();
   }

@@ -61,8 +61,7 @@ public final class CopyCommand extends TransferCommand {
 
   private void submitTree(RemotePath root, RemotePath destination, TransferQueue queue)
       throws IOException {
-    if ((root.path().equals("/") || (destination + "/").startsWith(root + "/"))
-        && root.isInSameCluster(destination)) {
+    if (root.contains(destination)) {
       throw new IOException("cannot copy %s into itself: %s".formatted(root, destination));
     }
     root.visitWholeTree(

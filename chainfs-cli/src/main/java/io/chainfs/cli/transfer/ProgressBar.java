@@ -2,12 +2,16 @@ package io.chainfs.cli.transfer;
 
 import static io.chainfs.config.Units.formatSize;
 
+import java.io.IOException;
 import java.io.PrintWriter;
+import java.io.Writer;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.function.LongSupplier;
 
 /** One terminal line with the progress and mean rate of a transfer. Thread-safe. */
-final class ProgressBar {
+public final class ProgressBar {
   /** The length of a stream that is not a regular file. */
   static final long UNKNOWN_LENGTH = -1;
 
@@ -30,12 +34,27 @@ final class ProgressBar {
     drawNanos = startNanos;
   }
 
-  synchronized void addFile(long length) {
+  /** Returns a bar that is visible only if {@code enabled} and standard error is a terminal. */
+  public static ProgressBar createOnTerminal(PrintWriter errorWriter, boolean enabled)
+      throws IOException {
+    return new ProgressBar(
+        enabled && isErrorOutputTerminal() ? errorWriter : new PrintWriter(Writer.nullWriter()),
+        System::nanoTime);
+  }
+
+  /** {@link System#console} describes only standard input and output. */
+  static boolean isErrorOutputTerminal() throws IOException {
+    Path link = Path.of("/proc/self/fd/2");
+    return Files.isSymbolicLink(link)
+        && Files.readSymbolicLink(link).toString().matches("/dev/(pts/|tty).*");
+  }
+
+  public synchronized void addFile(long length) {
     totalKnown &= length != UNKNOWN_LENGTH;
     totalBytes += length;
   }
 
-  synchronized void addTransferredBytes(long byteCount) {
+  public synchronized void addTransferredBytes(long byteCount) {
     transferredBytes += byteCount;
     if (nanoClock.getAsLong() - drawNanos >= REDRAW_INTERVAL_NANOS) {
       drawLine();
@@ -43,12 +62,13 @@ final class ProgressBar {
   }
 
   /** Erases the bar, so that {@code printer} starts on an empty line. */
-  synchronized void printMessage(Runnable printer) {
+  public synchronized void printMessage(Runnable printer) {
     terminal.print(ERASE_LINE);
+    terminal.flush();
     printer.run();
   }
 
-  synchronized void finish() {
+  public synchronized void finish() {
     if (transferredBytes > 0) {
       drawLine();
       terminal.println();

@@ -11,7 +11,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 
 /** Copies bytes between local and remote streams. */
-final class Streams {
+public final class Streams {
   /** The argument that selects standard input or standard output. */
   static final String STANDARD_STREAM = "-";
 
@@ -44,8 +44,21 @@ final class Streams {
   /** Copies until EOF, and passes the byte count of each completed write to {@code listener}. */
   static void copy(InputStream input, OutputStream output, IoConsumer<Integer> listener)
       throws IOException {
+    copy(input, output, Long.MAX_VALUE, listener);
+  }
+
+  /** Stops after {@code maxBytes}, or at EOF. */
+  public static void copy(
+      InputStream input, OutputStream output, long maxBytes, IoConsumer<Integer> listener)
+      throws IOException {
     byte[] buffer = new byte[INITIAL_BUFFER_BYTES];
-    for (int byteCount = input.read(buffer); byteCount >= 0; byteCount = input.read(buffer)) {
+    long remainingBytes = maxBytes;
+    while (remainingBytes > 0) {
+      int byteCount = input.read(buffer, 0, (int) Math.min(buffer.length, remainingBytes));
+      if (byteCount < 0) {
+        return;
+      }
+      remainingBytes -= byteCount;
       output.write(buffer, 0, byteCount);
       listener.accept(byteCount);
       // Allocating the large buffer costs more than copying a small file.

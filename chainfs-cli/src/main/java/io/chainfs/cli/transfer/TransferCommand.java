@@ -3,11 +3,7 @@ package io.chainfs.cli.transfer;
 import io.chainfs.cli.client.ClientCommand;
 import io.chainfs.client.LengthMode;
 import java.io.IOException;
-import java.io.PrintWriter;
 import java.io.UncheckedIOException;
-import java.io.Writer;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.List;
 import java.util.UUID;
 import picocli.CommandLine.Option;
@@ -40,11 +36,8 @@ abstract class TransferCommand extends ClientCommand {
 
   @Override
   protected final void runCommand() throws IOException {
-    boolean showProgress = !quiet && !writesStandardOutput() && isErrorOutputTerminal();
-    ProgressBar progress =
-        new ProgressBar(
-            showProgress ? getErrorWriter() : new PrintWriter(Writer.nullWriter()),
-            System::nanoTime);
+    boolean showProgress = !quiet && !writesStandardOutput() && ProgressBar.isErrorOutputTerminal();
+    ProgressBar progress = ProgressBar.createOnTerminal(getErrorWriter(), showProgress);
     if (showProgress) {
       try {
         measureSources(progress);
@@ -75,12 +68,5 @@ abstract class TransferCommand extends ClientCommand {
 
   static IOException createExistsError(Object destination) {
     return new IOException(destination + " already exists; use --force to replace it");
-  }
-
-  /** {@link System#console} describes only standard input and output. */
-  private static boolean isErrorOutputTerminal() throws IOException {
-    Path link = Path.of("/proc/self/fd/2");
-    return Files.isSymbolicLink(link)
-        && Files.readSymbolicLink(link).toString().matches("/dev/(pts/|tty).*");
   }
 }

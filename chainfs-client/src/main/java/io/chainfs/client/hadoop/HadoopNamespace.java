@@ -87,6 +87,8 @@ public record HadoopNamespace(ChainFsClient client) {
         Instant.EPOCH,
         "chainfs",
         "chainfs",
-        0777);
+        0777,
+        0,
+        0);
   }
 }

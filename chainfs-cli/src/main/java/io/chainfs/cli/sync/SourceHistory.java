@@ -1,0 +1,117 @@
+package io.chainfs.cli.sync;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.chainfs.cli.client.RemotePath;
+import io.chainfs.client.FileStatus;
+import io.chainfs.client.LengthMode;
+import java.io.IOException;
+import java.nio.file.NotDirectoryException;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The source cluster since its last restore. Within one history, a file ID, a truncation count and
+ * a sealed length identify a file's content. The destination stores this knowledge in origin tags,
+ * so a sync has no state of its own.
+ */
+final class SourceHistory {
+  /** The destination may hold data that the source has lost. */
+  static final class UnconfirmedException extends IOException {
+    private static final long serialVersionUID = 1;
+
+    UnconfirmedException(String message) {
+      super(message);
+    }
+  }
+
+  private final RemotePath liveRoot;
+  private final RemotePath copiedRoot;
+  private final long copiedRootId;
+  private final String clusterUuid;
+  private final long directoryTag;
+
+  /** {@code copiedRoot} is {@code liveRoot} or one of its snapshots. */
+  SourceHistory(RemotePath liveRoot, RemotePath copiedRoot) throws IOException {
+    this.liveRoot = liveRoot;
+    this.copiedRoot = copiedRoot;
+    clusterUuid = liveRoot.client().getAdmin().getClusterSummary().getClusterUuid();
+    directoryTag = readDirectoryTag();
+    copiedRootId = getDirectoryStatus(copiedRoot).fileId();
+  }
+
+  long getDirectoryTag() {
+    return directoryTag;
+  }
+
+  /** Returns the tag of a copy whose bytes are verified to be sealed bytes of {@code original}. */
+  long computeFileTag(FileStatus original, long copyLength, long copyTruncationCount) {
+    return computeTag(
+        original.fileId()
+            + " "
+            + original.truncationCount()
+            + " "
+            + copyLength
+            + " "
+            + copyTruncationCount);
+  }
+
+  /** Returns whether the tag of {@code copy} proves that it is a prefix of {@code original}. */
+  boolean isVerifiedPrefix(FileStatus copy, FileStatus original) {
+    return !copy.directory()
+        && !copy.open()
+        && copy.originTag() == computeFileTag(original, copy.length(), copy.truncationCount());
+  }
+
+  /** Refuses a destination that mirrors another history, unless an operator has named this one. */
+  void checkDestination(FileStatus destinationRoot, @Nullable String confirmation)
+      throws UnconfirmedException {
+    long tag = destinationRoot.originTag();
+    if (tag != 0 && tag != directoryTag && !formatTag(directoryTag).equals(confirmation)) {
+      throw createUnconfirmedError(directoryTag);
+    }
+  }
+
+  /**
+   * Proves that the earlier reads of the source belong to this history, and that its root exists.
+   * Call this between those reads and the change that they cause.
+   */
+  void checkUnchanged() throws IOException {
+    long currentTag = readDirectoryTag();
+    if (currentTag != directoryTag) {
+      throw createUnconfirmedError(currentTag);
+    }
+    if (!copiedRoot.equals(liveRoot)) {
+      copiedRoot.checkFileId(copiedRootId);
+    }
+  }
+
+  /** Only a restore changes the truncation count of a directory. */
+  private long readDirectoryTag() throws IOException {
+    return computeTag(Long.toString(getDirectoryStatus(liveRoot).truncationCount()));
+  }
+
+  private long computeTag(String identity) {
+    UUID hash = UUID.nameUUIDFromBytes((clusterUuid + " " + identity).getBytes(UTF_8));
+    // A tag of 0 is absent.
+    return (hash.getMostSignificantBits() ^ hash.getLeastSignificantBits()) >>> 1 | 1;
+  }
+
+  private UnconfirmedException createUnconfirmedError(long tag) {
+    return new UnconfirmedException(
+        "the source %s was restored, or is in another cluster than the last sync's; the destination may have newer data. To change it anyway, add --confirm-source %s"
+            .formatted(liveRoot, formatTag(tag)));
+  }
+
+  private static String formatTag(long tag) {
+    return "%016x".formatted(tag);
+  }
+
+  private static FileStatus getDirectoryStatus(RemotePath path) throws IOException {
+    FileStatus status = path.client().getStatus(path.path(), LengthMode.SEALED);
+    if (!status.directory()) {
+      throw new NotDirectoryException(path.path());
+    }
+    return status;
+  }
+}

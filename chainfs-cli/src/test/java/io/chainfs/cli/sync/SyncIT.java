@@ -1,0 +1,234 @@
+package io.chainfs.cli.sync;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.chainfs.cli.certs.CertificateAuthority;
+import io.chainfs.cli.certs.CertificateRequest;
+import io.chainfs.cli.testing.ClusterFixture;
+import io.chainfs.cli.testing.CommandRunner.Execution;
+import io.chainfs.cli.testing.CommandRunner.Result;
+import io.chainfs.client.ChainFsOutputStream;
+import io.chainfs.client.FileStatus;
+import io.chainfs.protocol.Role;
+import java.io.IOException;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+class SyncIT extends SyncTestBase {
+  @Test
+  void copiesContentAndAttributesOnce() throws IOException {
+    writeFile(source, "a/b/small", "small");
+    writeFile(source, "empty", "");
+    writeFile(source, "large", "0123456789".repeat(1 << 20));
+    source.createDirectories(root + "/private", 0500);
+    source.setOwner(root + "/a/b/small", "ingest", "logs");
+    source.setMode(root + "/a/b/small", 0440);
+    source.setTimes(root + "/a", Instant.ofEpochSecond(1000), Instant.ofEpochSecond(2000));
+
+    assertThat(runner.expectSuccess(createArguments("--dry-run")))
+        .contains("create " + root + "/a/b/small", "7 created");
+    assertThat(mirror.listDirectory("/")).extracting(FileStatus::path).doesNotContain(root);
+    assertThat(runSync().get("copied_bytes").asLong()).isEqualTo(5 + (10 << 20));
+    assertTreesEqual();
+
+    source.setMode(root + "/empty", 0600);
+    assertThat(runner.expectSuccess(createArguments("--verbose", "--checksum")).lines())
+        .containsExactly(
+            "attributes " + root + "/empty",
+            "0 created, 0 appended, 0 replaced, 0 renamed, 0 deleted, 0 B copied");
+    assertTreesEqual();
+  }
+
+  @Test
+  void sendsOnlyTheNewBytesOfAGrownLog() throws IOException {
+    try (ChainFsOutputStream log = source.create(root + "/log")) {
+      flushText(log, "first");
+      runSync();
+      assertThat(readFile(mirror, "log")).isEqualTo("first");
+      flushText(log, "second");
+      assertThat(runSync().get("copied_bytes").asLong()).isEqualTo(6);
+    }
+    assertThat(runSync().get("copied_bytes").asLong()).isZero();
+    try (ChainFsOutputStream log = source.append(root + "/log")) {
+      flushText(log, "third");
+    }
+    JsonNode summary = runSync();
+    assertThat(summary.get("copied_bytes").asLong()).isEqualTo(5);
+    assertThat(summary.get("replaced_count").asLong()).isZero();
+    assertTreesEqual();
+  }
+
+  @Test
+  void replacesWhatIsNoPrefixAndKeepsItInTheTrash() throws IOException {
+    List<String> names = List.of("shortened", "regrown", "same-attributes", "edited", "directory");
+    for (String name : names) {
+      writeFile(source, name, "original");
+    }
+    runSync();
+    source.truncate(root + "/shortened", 4);
+    source.truncate(root + "/regrown", 4);
+    try (ChainFsOutputStream output = source.append(root + "/regrown")) {
+      flushText(output, " and longer");
+    }
+    FileStatus before = source.getStatus(root + "/same-attributes");
+    writeFile(source, "same-attributes", "ORIGINAL");
+    source.setTimes(before.path(), before.modificationTime(), before.accessTime());
+    FileStatus edited = mirror.getStatus(root + "/edited");
+    mirror.truncate(edited.path(), 7);
+    try (ChainFsOutputStream output = mirror.append(edited.path())) {
+      flushText(output, "!");
+    }
+    mirror.setTimes(edited.path(), edited.modificationTime(), edited.accessTime());
+    source.delete(root + "/directory");
+    writeFile(source, "directory/file", "new");
+
+    Map<String, String> unchanged = describeTree(mirror, root);
+    assertThat(runSync("--dry-run").get("replaced_count").asLong()).isEqualTo(4);
+    assertThat(describeTree(mirror, root)).isEqualTo(unchanged);
+    runSync();
+
+    assertTreesEqual();
+    for (String name : names) {
+      assertThat(readTrashedFile(name)).isEqualTo(name.equals("edited") ? "origina!" : "original");
+    }
+  }
+
+  @Test
+  void deletesOnlyOnRequestAndNotForAMissingSource() throws IOException {
+    writeFile(source, "removed", "removed");
+    writeFile(source, "directory/file", "file");
+    runSync();
+    source.delete(root + "/removed");
+    source.delete(root + "/directory", true);
+    writeFile(source, "directory", "now a file");
+
+    assertThat(runner.runCommand(createArguments()).errorOutput()).contains("needs --delete");
+    source.rename(root, root + "-moved");
+    runner.expectError(1, createArguments("--delete"));
+    assertThat(describeTree(mirror, root)).containsKeys("/removed", "/directory/file");
+
+    source.rename(root + "-moved", root);
+    assertThat(runSync("--delete").get("deleted_count").asLong()).isEqualTo(2);
+    assertTreesEqual();
+    assertThat(readTrashedFile("removed")).isEqualTo("removed");
+  }
+
+  @Test
+  void userKeepsTheCopiesOfAnUnlistableDirectoryAndUpdatesReadOnlyOnes() throws IOException {
+    writeFile(source, "hidden/file", "kept");
+    writeFile(source, "read-only/log", "first");
+    source.setMode(root + "/read-only/log", 0444);
+    source.setMode(root + "/read-only", 0555);
+    mirror.createDirectories(root);
+    mirror.setOwner(root, "user", null);
+    Object[] options = {
+      "--delete",
+      "--no-owner",
+      "--set=clusters.primary.tls.directory=" + issueUserCertificate(PRIMARY),
+      "--set=clusters.mirror.tls.directory=" + issueUserCertificate(MIRROR)
+    };
+    runSync(options);
+    source.setMode(root + "/hidden", 0700);
+    writeFile(source, "read-only/new", "new");
+    try (ChainFsOutputStream log = source.append(root + "/read-only/log")) {
+      flushText(log, "second");
+    }
+
+    Result result = runner.runCommand(createArguments(options));
+
+    assertThat(result.exitCode()).isEqualTo(1);
+    assertThat(result.errorOutput()).contains("permission denied", "/hidden").hasLineCount(1);
+    assertThat(readFile(mirror, "hidden/file")).isEqualTo("kept");
+    assertThat(readFile(mirror, "read-only/log")).isEqualTo("firstsecond");
+    assertThat(readFile(mirror, "read-only/new")).isEqualTo("new");
+    assertThat(mirror.getStatus(root + "/read-only/log").mode()).isEqualTo(0444);
+    assertThat(mirror.getStatus(root + "/read-only").mode()).isEqualTo(0555);
+  }
+
+  @Test
+  void mirrorsWithinAClusterUnlessThePathsOverlap() throws IOException {
+    writeFile(source, "a/file", "content");
+    runner.expectSuccess("sync", sourceUri + "/a", sourceUri + "/b/c");
+    assertThat(describeTree(source, root + "/b/c")).isEqualTo(describeTree(source, root + "/a"));
+    assertThat(runner.expectError(1, "sync", sourceUri + "/a", sourceUri)).contains("overlap");
+    assertThat(runner.expectError(1, "sync", sourceUri, sourceUri + "/a")).contains("overlap");
+    assertThat(runner.expectError(1, "sync", sourceUri + "/a/file", mirrorUri))
+        .contains("not a directory");
+    runner.expectError(2, createArguments("--follow", "--dry-run"));
+  }
+
+  @Test
+  void neverFencesAnApplicationInTheDestination() throws IOException {
+    writeFile(source, "log", "source");
+    try (ChainFsOutputStream application = mirror.create(root + "/log")) {
+      flushText(application, "mirror");
+      Result result = runner.runCommand(createArguments());
+      assertThat(result.exitCode()).isEqualTo(1);
+      assertThat(result.errorOutput()).contains("another writer");
+      flushText(application, " continues");
+    }
+    assertThat(readFile(mirror, "log")).isEqualTo("mirror continues");
+  }
+
+  @Test
+  void followsOpenLogsAndEveryChangeOfNames() throws IOException {
+    writeFile(source, "directory/old", "old");
+    ChainFsOutputStream log = source.create(root + "/app.log");
+    try (Execution sync = startSync("--follow", "--delete", "--verbose")) {
+      flushText(log, "one");
+      waitUntilMirrorHas("app.log", "one");
+      flushText(log, "two");
+      waitUntilMirrorHas("app.log", "onetwo");
+      waitUntilTreesEqual();
+      long logCopyId = mirror.getStatus(root + "/app.log").fileId();
+      long oldCopyId = mirror.getStatus(root + "/directory/old").fileId();
+
+      source.rename(root + "/app.log", root + "/app.log.1");
+      source.rename(root + "/directory", root + "/renamed");
+      writeFile(source, "app.log", "rotated");
+      String burst = "three".repeat(1 << 21);
+      flushText(log, burst);
+      waitUntilMirrorHas("app.log.1", "onetwo" + burst);
+      log.close();
+      waitUntilTreesEqual();
+      assertThat(mirror.getStatus(root + "/app.log.1").fileId()).isEqualTo(logCopyId);
+      assertThat(mirror.getStatus(root + "/renamed/old").fileId()).isEqualTo(oldCopyId);
+
+      source.truncate(root + "/app.log", 3);
+      source.delete(root + "/renamed", true);
+      source.create(root + "-outside/file").close();
+      source.rename(root + "-outside", root + "/arrived");
+      waitUntilTreesEqual();
+      assertThat(readTrashedFile("app.log")).isEqualTo("rotated");
+      assertThat(sync.process().isAlive()).isTrue();
+      assertThat(sync.errorFile()).isEmptyFile();
+    }
+  }
+
+  @Test
+  void followerFindsChangedAttributesAndKeepsDeletedFiles() throws IOException {
+    writeFile(source, "kept", "kept");
+    writeFile(source, "changed", "changed");
+    try (Execution sync = startSync("--follow", "--rescan-interval=200ms")) {
+      waitUntilTreesEqual();
+      source.rename(root + "/kept", root + "/renamed");
+      waitUntilMirrorHas("renamed", "kept");
+      source.setMode(root + "/changed", 0640);
+      waitUntil(() -> mirror.getStatus(root + "/changed").mode() == 0640);
+      assertThat(readFile(mirror, "kept")).isEqualTo("kept");
+      assertThat(sync.errorFile()).isEmptyFile();
+    }
+  }
+
+  private static String issueUserCertificate(ClusterFixture cluster) throws IOException {
+    return CertificateAuthority.open(cluster.getCluster().getDirectory().resolve("tls"))
+        .issueCertificate(
+            new CertificateRequest(Role.USER, "user", List.of(), List.of(), Duration.ofDays(1)))
+        .toAbsolutePath()
+        .toString();
+  }
+}
