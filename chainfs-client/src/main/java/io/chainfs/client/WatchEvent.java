@@ -50,8 +50,8 @@ public record WatchEvent(
           case EVENT_DELETE -> Type.DELETE;
           case EVENT_TRUNCATE -> Type.TRUNCATE;
           case EVENT_APPEND -> Type.APPEND;
-          case UNRECOGNIZED ->
-              throw new IllegalStateException("unknown eventType=" + event.getTypeValue());
+          case EVENT_PERMISSIONS, UNRECOGNIZED ->
+              throw new IllegalStateException("unexpected eventType=" + event.getTypeValue());
         };
     return new WatchEvent(
         type,
