@@ -44,6 +44,13 @@ A gateway closes a file at a disconnect, and a resume recovers its lease first. 
 `test_delivers_a_rotated_log_across_its_writers_failover` showed it. Such a close now leaves the file *suspended* for one lease timeout of the state's clock. Followers stay that long, and a later resume is refused.
 A grace period in the follower alone would delay every rotation, and its clock would not agree with the resume's. A mount's `ftruncate` still ends its lease for a moment, so a follower can leave a rotated file there.
 
+### Denied files and directories
+
+`cp -a` and rsync create private entries, and set their modes last. Another user's follower was denied the file, or saw no event inside the directory, and never tried again.
+Retrying on a timer would cost a call per private file forever. So a change of mode, owner or group is now an event that only followers request, and they retry the file or list the directory.
+It is stored only if the entry was not public, and delivered only to a user who lacked access. Otherwise each `chmod` would cost a listing, and a deletion before that listing would be a `GAP`.
+`WatchAuthorizationIT` has both cases.
+
 ## Measurements
 
 One busy host with a load average of 45 to 65 on 32 cores; six servers and the driver shared four of those cores. The figures are hints.

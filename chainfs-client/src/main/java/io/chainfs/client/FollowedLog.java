@@ -141,6 +141,12 @@ final class FollowedLog {
     }
   }
 
+  /** Repeats a pass that was denied, or that may be about to be. */
+  void handlePermissionChange() {
+    changed |= report != Report.CLOSED;
+    continueReading();
+  }
+
   /** Starts a pass that is due. */
   void continueReading() {
     if (changed) {

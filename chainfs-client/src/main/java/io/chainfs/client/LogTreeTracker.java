@@ -1,5 +1,6 @@
 package io.chainfs.client;
 
+import static io.chainfs.protocol.message.EventType.EVENT_PERMISSIONS;
 import static io.chainfs.protocol.message.EventType.EVENT_CLOSE;
 import static io.chainfs.protocol.message.EventType.EVENT_CREATE;
 import static io.chainfs.protocol.message.EventType.EVENT_DELETE;
@@ -158,6 +159,7 @@ final class LogTreeTracker {
             .setPath(rootPath)
             .setCursor(cursor)
             .setReportAppends(true)
+.setReportPermissions(true)
             .setWaitMillis(waitMillis)
             .build());
   }
@@ -282,6 +284,8 @@ final class LogTreeTracker {
       removeLog(log);
     } else if (renamed) {
       log.continueReading();
+    } else if (event.getType() == EVENT_PERMISSIONS) {
+      log.handlePermissionChange();
     } else {
       boolean closed = event.getType() == EVENT_CLOSE || event.getType() == EVENT_TRUNCATE;
       log.handleChange(event.getLength(), event.getTruncationCount(), closed, event.getSuspended());
@@ -289,8 +293,9 @@ final class LogTreeTracker {
   }
 
   private void applyDirectoryEvent(NamespaceEvent event) {
-    if (event.getType() == EVENT_CREATE) {
-      if (event.getMoved()) {
+    if (event.getType() == EVENT_CREATE || event.getType() == EVENT_PERMISSIONS) {
+      // No event names the files of a directory that was elsewhere, or that the user was denied.
+      if (event.getMoved() || event.getType() == EVENT_PERMISSIONS) {
         String path = restrictToTree(event.getPath());
         addListing(path);
         unlistedDirectories.add(path);

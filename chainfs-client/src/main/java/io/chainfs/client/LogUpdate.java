@@ -34,7 +34,7 @@ public record LogUpdate(
     REMOVE,
     /**
      * The file, or with file ID 0 the tree, is unreadable for now. The follower tries again, but
-     * after a denial only when the file changes.
+     * after a denial only when the file or its permissions change.
      */
     ERROR,
     /** Files may have entered and left the tree unseen. The follower continues with the others. */

@@ -67,6 +67,47 @@ class WatchAuthorizationIT extends SecureClusterTestBase {
         .containsExactly("DATA /public");
   }
 
+  @Test
+  void followerRetriesADeniedFileAfterAChangeOfItsMode() throws IOException {
+    String directory = createDirectory(0755);
+    ChainFsClient owner = connectClient(Role.USER, "ingest");
+    writeFile(owner, directory + "/file", 0600, createContent(1));
+    try (DirectoryFollower follower =
+        connectClient(Role.USER, "other").followDirectory(directory, new DirectoryPosition())) {
+      awaitUpdate(follower, LogUpdate.Type.ERROR, directory + "/file");
+      owner.setMode(directory + "/file", 0644);
+      awaitUpdate(follower, LogUpdate.Type.DATA, directory + "/file");
+    }
+  }
+
+  /** {@code cp -a} and rsync create a private directory, and set its mode after its content. */
+  @Test
+  void followerFindsTheFilesOfACopiedTree() throws IOException {
+    String directory = createDirectory(0755);
+    ChainFsClient owner = connectClient(Role.USER, "ingest");
+    writeFile(owner, directory + "/first", 0644, createContent(1));
+    try (DirectoryFollower follower =
+        connectClient(Role.USER, "other").followDirectory(directory, new DirectoryPosition())) {
+      awaitUpdate(follower, LogUpdate.Type.DATA, directory + "/first");
+      owner.createDirectories(directory + "/tree", 0700);
+      owner.createDirectories(directory + "/tree/inner", 0700);
+      writeFile(owner, directory + "/tree/inner/file", 0644, createContent(2));
+      owner.setMode(directory + "/tree/inner", 0755);
+      owner.setMode(directory + "/tree", 0755);
+      awaitUpdate(follower, LogUpdate.Type.DATA, directory + "/tree/inner/file");
+    }
+  }
+
+  private static void awaitUpdate(DirectoryFollower follower, LogUpdate.Type type, String path)
+      throws IOException {
+    List<LogUpdate> updates;
+    do {
+      updates = follower.poll(CALL_TIMEOUT);
+      assertThat(updates).as("updates before %s of %s", type, path).isNotEmpty();
+    } while (updates.stream()
+        .noneMatch(update -> update.type() == type && update.path().equals(path)));
+  }
+
   private static List<String> listEvents(ChainFsClient client, String directory, String cursor)
       throws IOException {
     try (ChainFsWatch watch = client.watch(directory, cursor)) {

@@ -352,7 +352,7 @@ public final class NamespaceCommands {
     tables.events.recordRestore(inode.getFileId(), timeMillis);
   }
 
-  public void setAttributes(Caller caller, SetAttributesRequest request) throws ChainFsException {
+  public void setAttributes(Caller caller, SetAttributesRequest request, long timeMillis) throws ChainFsException {
     ResolvedPath resolved = namespace.resolvePath(caller, request.getPath());
     DirectoryEntry entry = resolved.requireEntry();
     Inode.Builder inode = entry.inode().toBuilder();
@@ -385,6 +385,7 @@ public final class NamespaceCommands {
       resolved.checkUnlink(caller);
     }
     namespace.updateInode(entry, inode.build());
+    tables.events.recordPermissions(resolved, inode.build(), timeMillis);
   }
 
   private ResolvedPath checkCreation(Caller caller, CreateRequest request) throws ChainFsException {

@@ -48,7 +48,8 @@ public record EventReader(EventLog log, Namespace namespace, Counters counters) 
         caller.toBuilder().clearAddress().build(),
         path.toString(),
         path.getDepth(),
-        request.getReportAppends());
+        request.getReportAppends(),
+ request.getReportPermissions());
   }
 
   /** Each event has the permissions of its own time. This check adds those of the present. */

@@ -1,5 +1,6 @@
 package io.chainfs.metadata.state.event;
 
+import static io.chainfs.protocol.message.EventType.EVENT_PERMISSIONS;
 import static io.chainfs.protocol.message.EventType.EVENT_CREATE;
 import static io.chainfs.protocol.message.EventType.EVENT_DELETE;
 import static io.chainfs.protocol.message.EventType.EVENT_RENAME;
@@ -21,6 +22,7 @@ import java.util.List;
 public record EventRecorder(
     EventLog log, Namespace namespace, LeaseTable leases, Counters counters) {
   private static final int PUBLIC_LISTING_MODE = 0555;
+  private static final int PUBLIC_READING_MODE = 0444;
 
   /** Runs after the change. A staged file or one in the trash has no path, and so no event. */
   public void recordChange(EventType type, long fileId, long timeMillis) {
@@ -57,6 +59,30 @@ public record EventRecorder(
     }
   }
 
+  /**
+   * Records a change of attributes only if it can give some user access.
+   *
+   * @param resolved has the entry before the change
+   */
+  public void recordPermissions(ResolvedPath resolved, Inode changed, long timeMillis) {
+    Inode previous = extractPermissions(resolved.getLastEntry().inode());
+    int publicMode = changed.getDirectory() ? PUBLIC_LISTING_MODE : PUBLIC_READING_MODE;
+    if (isEnabled()
+        && (previous.getMode() & publicMode) != publicMode
+        && !previous.equals(extractPermissions(changed))) {
+      log.addRecord(
+          createRecord(EVENT_PERMISSIONS, resolved, timeMillis).setPreviousPermissions(previous));
+    }
+  }
+
+  private static Inode extractPermissions(Inode inode) {
+    return Inode.newBuilder()
+        .setMode(inode.getMode())
+        .setOwner(inode.getOwner())
+        .setGroup(inode.getGroup())
+        .build();
+  }
+
   private boolean isEnabled() {
     return counters.getFeatureLevel().recordsEvents();
   }
@@ -87,12 +113,7 @@ public record EventRecorder(
       if ((directory.getMode() & PUBLIC_LISTING_MODE) == PUBLIC_LISTING_MODE) {
         continue;
       }
-      Inode permissions =
-          Inode.newBuilder()
-              .setMode(directory.getMode())
-              .setOwner(directory.getOwner())
-              .setGroup(directory.getGroup())
-              .build();
+      Inode permissions = extractPermissions(directory);
       if (restrictions.stream().noneMatch(deeper -> deeper.getInode().equals(permissions))) {
         restrictions.add(
             RestrictedDirectory.newBuilder().setDepth(depth).setInode(permissions).build());

@@ -1,5 +1,6 @@
 package io.chainfs.metadata.state.event;
 
+import static io.chainfs.protocol.message.EventType.EVENT_PERMISSIONS;
 import static io.chainfs.protocol.message.EventType.EVENT_APPEND;
 import static io.chainfs.protocol.message.EventType.EVENT_CLOSE;
 import static io.chainfs.protocol.message.EventType.EVENT_CREATE;
@@ -18,12 +19,15 @@ import java.util.List;
  *
  * @param path normalized, and with {@code depth} components
  */
-public record WatchFilter(Caller caller, String path, int depth, boolean reportAppends) {
+public record WatchFilter(Caller caller, String path, int depth, boolean reportAppends, boolean reportPermissions) {
   /** Returns up to two events, without cursors. */
   List<NamespaceEvent> selectEvents(EventRecord record) {
     NamespaceEvent event = record.getEvent();
     boolean pathVisible =
         isVisible(event.getPath(), event.getDirectory(), record.getPathRestrictionsList());
+    if (event.getType() == EVENT_PERMISSIONS) {
+      return pathVisible && reportPermissions && wasDenied(record) ? List.of(event) : List.of();
+    }
     if (event.getType() == EVENT_RENAME) {
       boolean destinationVisible =
           isVisible(
@@ -40,6 +44,15 @@ public record WatchFilter(Caller caller, String path, int depth, boolean reportA
     return !pathVisible || (event.getType() == EVENT_APPEND && !reportAppends)
         ? List.of()
         : addClose(event, record);
+  }
+
+  /** A caller who could already read the entry has missed nothing. */
+  private boolean wasDenied(EventRecord record) {
+    NamespaceEvent event = record.getEvent();
+    int access =
+        (containsPath(path, event.getPath()) ? Permissions.READ : 0)
+            | (event.getDirectory() ? Permissions.EXECUTE : 0);
+    return Permissions.getMissingAccess(caller, record.getPreviousPermissions(), access) != 0;
   }
 
   /** A consumer that waits for complete files must also learn of those that appear complete. */

@@ -83,7 +83,7 @@ public final class WatchedTree {
               event.getDestination() + source.substring(path.length()), entries.remove(source));
         }
       }
-      case UNRECOGNIZED -> throw new AssertionError(event);
+      case EVENT_PERMISSIONS, UNRECOGNIZED -> throw new AssertionError(event);
     }
     return false;
   }
