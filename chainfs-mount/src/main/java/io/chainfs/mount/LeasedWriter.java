@@ -113,10 +113,15 @@ final class LeasedWriter {
     }
   }
 
-  /** Ends the lease. The writer is finished unless {@link #continueWith} follows. */
+  /** Ends the lease. */
   CompletableFuture<?> closeAsync() {
     IOException error = failure.get();
     return error != null ? CompletableFuture.failedFuture(error) : output.closeAsync();
+  }
+
+  /** Ends the lease, but keeps the file's followers waiting for {@link #continueWith}. */
+  CompletableFuture<?> suspendAsync() {
+    return output.suspendAsync();
   }
 
   /** Replaces the closed stream after a truncation. */

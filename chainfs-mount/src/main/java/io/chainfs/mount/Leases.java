@@ -96,7 +96,7 @@ final class Leases {
         });
   }
 
-  /** Shortens the writer's file. The cluster edits only closed files, so the lease has a gap. */
+  /** Shortens the writer's file. The cluster edits only closed files, so it is suspended meanwhile. */
   void truncateFile(LeasedWriter writer, long length) throws IOException {
     Node node = writer.node;
     node.lock.lock();
@@ -106,7 +106,7 @@ final class Leases {
       if (length < writer.getLength()) {
         String path = resolver.runAtPath(node, FileStatus::path);
         try {
-          Errnos.awaitResult(writer.closeAsync());
+          Errnos.awaitResult(writer.suspendAsync());
           writer.continueWith(truncateAndAppend(node, path, length));
         } catch (IOException e) {
           throw writer.abort(e);

@@ -1,5 +1,10 @@
 package io.chainfs.cli.mount;
 
+import static java.nio.file.StandardOpenOption.WRITE;
+import java.nio.channels.FileChannel;
+import io.chainfs.client.DirectoryFollower;
+import io.chainfs.client.DirectoryPosition;
+import io.chainfs.client.LogUpdate;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardOpenOption.APPEND;
 import static java.nio.file.StandardOpenOption.CREATE;
@@ -200,6 +205,36 @@ class MountFaultsIT {
       assertThat(readFile("log-" + index)).isEqualTo("ab");
     }
     assertThat(readFile("sync")).isEqualTo("c");
+  }
+
+  @Test
+  void followerStaysWithARotatedFileAcrossTruncations() throws Exception {
+    client.createDirectories(root + "/logs");
+    Path log = mount.getDirectory().resolve("logs/log");
+    StringBuilder received = new StringBuilder();
+    try (DirectoryFollower follower =
+        client.followDirectory(
+            root + "/logs", DirectoryPosition.startAtCursor(client.getWatchCursor()))) {
+      try (FileChannel channel = FileChannel.open(log, CREATE, WRITE, SYNC)) {
+        Files.move(log, mount.getDirectory().resolve("rotated"));
+        for (int index = 0; index < 20; index++) {
+          channel.write(UTF_8.encode("discarded"));
+          channel.truncate(0);
+        }
+        channel.write(UTF_8.encode("last"));
+      }
+      for (boolean removed = false; !removed; ) {
+        for (LogUpdate update : follower.poll(Duration.ofMinutes(1))) {
+          switch (update.type()) {
+            case DATA -> received.append(UTF_8.decode(update.data()));
+            case TRUNCATE -> received.setLength(0);
+            case REMOVE -> removed = true;
+            default -> {}
+          }
+        }
+      }
+    }
+    assertThat(received).hasToString("last");
   }
 
   @Test

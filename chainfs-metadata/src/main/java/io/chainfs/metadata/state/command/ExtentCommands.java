@@ -94,7 +94,7 @@ public final class ExtentCommands {
         resolved.getLastEntry(),
         tables
             .counters
-            .recordModification(edited.toBuilder().clearWriterId().clearWriterOrigin(), timeMillis)
+            .recordModification(tables.writerRecords.recordEdit(edited), timeMillis)
             .build());
     tables.events.recordChange(eventType, file.getFileId(), timeMillis);
   }

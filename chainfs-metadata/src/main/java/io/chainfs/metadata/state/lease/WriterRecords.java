@@ -65,6 +65,20 @@ public final class WriterRecords {
     return closed;
   }
 
+  /**
+   * Returns the inode after an edit of its content. A suspended file stays so, because a mount's
+   * {@code ftruncate} appends next, and followers must not leave before that.
+   */
+  public Inode.Builder recordEdit(Inode file) {
+    Inode.Builder edited = file.toBuilder().clearWriterId().clearWriterOrigin();
+    if (counters.isSuspended(file)) {
+      edited
+          .getWriterOriginBuilder()
+          .setResumeDeadlineMillis(file.getWriterOrigin().getResumeDeadlineMillis());
+    }
+    return edited;
+  }
+
   /** Returns the value for {@code Inode.writer_id}, which format version 2 lacks. */
   public String acceptWriterId(String writerId) throws ChainFsException {
     if (!counters.getFeatureLevel().recordsWriterIds()) {
@@ -89,7 +103,7 @@ public final class WriterRecords {
 
   /** Returns {@code file} with that writer. The file's current writer keeps its origin. */
   public Inode assignWriter(Inode file, String writerId) {
-    if (file.hasWriterOrigin() && file.getWriterId().equals(writerId)) {
+    if (file.hasWriterOrigin() && !writerId.isEmpty() && file.getWriterId().equals(writerId)) {
       return file;
     }
     Inode.Builder assigned = file.toBuilder().setWriterId(writerId).clearWriterOrigin();
