@@ -42,7 +42,7 @@ A file that is deleted while it is open remains a possible gap, because nobody k
 
 A gateway closes a file at a disconnect, and a resume recovers its lease first. Followers left a rotated file at its close, so they silently missed what the resumed writer flushed.
 `test_delivers_a_rotated_log_across_its_writers_failover` showed it. Such a close now leaves the file *suspended* for one lease timeout of the state's clock. Followers stay that long, and a later resume is refused.
-A grace period in the follower alone would delay every rotation, and its clock would not agree with the resume's. A mount's `ftruncate` still ends its lease for a moment, so a follower can leave a rotated file there.
+A grace period in the follower alone would delay every rotation, and its clock would not agree with the resume's. A mount's `ftruncate` also ends its lease for a moment, and followers left there too. It now suspends the file, and an edit keeps that state.
 
 ### Denied files and directories
 
@@ -50,6 +50,11 @@ A grace period in the follower alone would delay every rotation, and its clock w
 Retrying on a timer would cost a call per private file forever. So a change of mode, owner or group is now an event that only followers request, and they retry the file or list the directory.
 It is stored only if the entry was not public, and delivered only to a user who lacked access. Otherwise each `chmod` would cost a listing, and a deletion before that listing would be a `GAP`.
 `WatchAuthorizationIT` has both cases.
+
+### A restore from the trash
+
+`rm` made the consumer drop the file's position, so a restore delivered it again. Now the follower asks which removed files are in the trash, and postpones their `REMOVE`. It asks again every 10 minutes, because a purge has no event.
+A flag in the `delete` event would not help a follower that starts after it. Continuing at the restored length would skip bytes that were deleted before their delivery, which is a reason to restore.
 
 ## Measurements
 

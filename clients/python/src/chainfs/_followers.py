@@ -172,8 +172,9 @@ class DirectoryFollower(Subscription[Chunk, DirectoryPosition]):
             self._cursor = update["cursor"]
             return
         file_id, path, reason = update["file_id"], update["path"], update["error"]
-        if kind == "error":
-            _logger.warning("Cannot read %s for now: %s", path, reason)
+        if kind in ("error", "trash"):
+            if reason:
+                _logger.warning("Cannot read %s for now: %s", path, reason)
             return
         previous = self._positions_by_file_id.pop(file_id, None)
         if kind in ("open", "close", "truncate"):

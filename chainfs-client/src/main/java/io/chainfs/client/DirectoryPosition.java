@@ -39,7 +39,7 @@ public final class DirectoryPosition {
       case CURSOR -> cursor = update.cursor();
       case REMOVE -> files.remove(update.fileId());
       case OPEN, DATA, CLOSE, TRUNCATE -> files.put(update.fileId(), update.getNextPosition());
-      case ERROR, GAP -> {}
+      case TRASH, ERROR, GAP -> {}
     }
   }
 

@@ -74,6 +74,10 @@ final class FollowedLog {
   /** The consumer's cursor has passed the removal, so no event adds the file again. */
   private boolean removalConfirmed;
 
+  /** The file is in the trash, and the consumer does not know that yet. */
+  private boolean trashPending;
+
+  private boolean trashConfirmed;
   private boolean stopped;
 
   FollowedLog(Context context, long fileId) {
@@ -87,6 +91,10 @@ final class FollowedLog {
     truncationCount = position.truncationCount();
     report = position.closed() ? Report.CLOSED : Report.OPEN;
     changed = !position.closed();
+  }
+
+  long getFileId() {
+    return fileId;
   }
 
   String getPath() {
@@ -114,6 +122,8 @@ final class FollowedLog {
     pathCursor = cursor;
     removed = false;
     removalConfirmed = false;
+    trashConfirmed = false;
+    trashPending = false;
   }
 
   boolean isRemoved() {
@@ -169,6 +179,16 @@ final class FollowedLog {
   void confirmRemoval() {
     if (removed && !removalConfirmed) {
       removalConfirmed = true;
+      if (!running) {
+        finishPass();
+      }
+    }
+  }
+
+  void confirmTrash() {
+    if (!trashConfirmed && !removalConfirmed) {
+      trashConfirmed = true;
+      trashPending = true;
       if (!running) {
         finishPass();
       }
@@ -333,15 +353,22 @@ final class FollowedLog {
     if (changed) {
       startPass();
     } else if (removalConfirmed) {
-      boolean complete = report == Report.CLOSED || isAtClosedEnd();
-      addUpdate(
-          LogUpdate.Type.REMOVE,
-          ByteBuffer.allocate(0),
-          complete
-              ? ""
-              : "the file became unreadable at offset=" + offset + ", which may not be its end");
+      addRemoval(LogUpdate.Type.REMOVE);
       context.removalListener().accept(fileId);
+    } else if (trashPending) {
+      trashPending = false;
+      addRemoval(LogUpdate.Type.TRASH);
     }
+  }
+
+  private void addRemoval(LogUpdate.Type type) {
+    boolean complete = report == Report.CLOSED || isAtClosedEnd();
+    addUpdate(
+        type,
+        ByteBuffer.allocate(0),
+        complete
+            ? ""
+            : "the file became unreadable at offset=" + offset + ", which may not be its end");
   }
 
   private void closeReader() {

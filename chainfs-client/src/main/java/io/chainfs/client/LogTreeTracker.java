@@ -58,7 +58,7 @@ final class LogTreeTracker {
   private final Map<Long, FollowedLog> logs = new HashMap<>();
   private final Queue<ListDirectoryRequest> listings = new ArrayDeque<>();
 
-  private final List<FollowedLog> unconfirmedRemovals = new ArrayList<>();
+  private final RemovedLogs removedLogs;
 
   /** Directories with files that no event names, which may leave before their listing. */
   private final Set<String> unlistedDirectories = new HashSet<>();
@@ -85,6 +85,7 @@ final class LogTreeTracker {
     this.queue = queue;
     this.rootPath = rootPath;
     loop = client.getEventLoop();
+    removedLogs = new RemovedLogs(client);
     context =
         new FollowedLog.Context(
             client, queue, new LoopSemaphore(loop, MAX_BACKLOG_FILE_COUNT), logs::remove);
@@ -149,7 +150,10 @@ final class LogTreeTracker {
                       : CompletableFuture.failedFuture(error))
           .thenAccept(page -> applyListing(listings.remove(), page));
     }
-    boolean idle = sweepCursor.isEmpty() && unlistedDirectories.isEmpty();
+    if (removedLogs.isCheckDue()) {
+      return removedLogs.checkTrash();
+    }
+    boolean idle = sweepCursor.isEmpty() && unlistedDirectories.isEmpty() && !removedLogs.needsEventsAfter(cursor);
     return pollEvents(idle ? Limits.MAX_WAIT_MILLIS : 0).thenAccept(this::applyEvents);
   }
 
@@ -173,6 +177,7 @@ final class LogTreeTracker {
       unlistedDirectories.clear();
       // Cursors from before a restore do not compare with the new ones.
       logs.values().forEach(FollowedLog::forgetEvents);
+      removedLogs.forgetChecks();
     }
     addListing(rootPath);
   }
@@ -185,8 +190,7 @@ final class LogTreeTracker {
       reportedCursor = cursor;
       queue.addUpdate(LogUpdate.createForTree(LogUpdate.Type.CURSOR, rootPath, "", cursor));
     }
-    unconfirmedRemovals.forEach(FollowedLog::confirmRemoval);
-    unconfirmedRemovals.clear();
+    removedLogs.confirmRemovals(cursor);
   }
 
   private void reportGap(String path, String reason) {
@@ -195,7 +199,7 @@ final class LogTreeTracker {
 
   private void removeLog(FollowedLog log) {
     log.handleRemoval();
-    unconfirmedRemovals.add(log);
+    removedLogs.addLog(log);
   }
 
   private void handleError(ChainFsException error) {

@@ -30,6 +30,11 @@ public record LogUpdate(
     CLOSE,
     /** The file was truncated or the metadata was restored, so its data starts again at 0. */
     TRUNCATE,
+    /**
+     * The file is in the trash. Its position stays, and a restore continues from it. Otherwise a
+     * {@link #REMOVE} follows. A new follower repeats this update.
+     */
+    TRASH,
     /** The file was deleted, or has left the tree and is closed. Its position can be dropped. */
     REMOVE,
     /**

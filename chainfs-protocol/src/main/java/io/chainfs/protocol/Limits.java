@@ -23,6 +23,7 @@ public final class Limits {
   public static final int MAX_NAME_BYTES = 1024;
   public static final int MAX_PATH_DEPTH = 256;
   public static final int MAX_PAGE_ENTRIES = 1000;
+  public static final int MAX_TRASH_QUERY_FILES = 256;
   public static final int MAX_WAIT_MILLIS = 10_000;
   public static final int MAX_PRECONDITIONS = 8;
 

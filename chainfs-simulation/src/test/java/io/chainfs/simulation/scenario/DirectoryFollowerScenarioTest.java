@@ -1,5 +1,6 @@
 package io.chainfs.simulation.scenario;
 
+import org.junit.jupiter.params.provider.CsvSource;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -86,6 +87,37 @@ class DirectoryFollowerScenarioTest {
     tree.followToEnd();
     assertThat(tree.incompleteIds).containsExactly(rewrittenId);
     assertThat(tree.position.getFiles()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"/tree/d/log,false", "/tree/d/log,true", "/tree/d,false", "/tree/d,true"})
+  void restoreFromTheTrashContinuesAFileAndAPurgeRemovesIt(String path, boolean restarts) {
+    Tree tree = new Tree(new ClusterOptions().set("trash.retention", "10m"), 1);
+    long fileId = tree.createFile("/tree/d/log");
+    tree.followToEnd();
+    if (restarts) {
+      tree.stopFollower();
+      tree.appendRecord(fileId);
+    }
+    tree.closeFile(fileId);
+    tree.simulation.await(tree.client.moveToTrash(path, /* recursive= */ true));
+    tree.followToEnd();
+    if (restarts) {
+      tree.stopFollower();
+      tree.followToEnd();
+    }
+    tree.simulation.await(tree.client.restoreFromTrash(path, 0, path));
+    tree.appendRecord(fileId);
+    tree.closeFile(fileId);
+    tree.followToEnd();
+    assertThat(tree.received).isEqualTo(tree.written);
+
+    tree.simulation.await(tree.client.moveToTrash(path, /* recursive= */ true));
+    tree.simulation.runFor(Duration.ofMinutes(22));
+    tree.followToEnd();
+    assertThat(tree.position.getFiles()).isEmpty();
+    assertThat(tree.incompleteIds).isEmpty();
+    assertThat(tree.gaps).isEmpty();
   }
 
   @Test
@@ -338,7 +370,7 @@ class DirectoryFollowerScenarioTest {
           }
         }
         case GAP -> gaps.add(update.error());
-        case OPEN, CLOSE, ERROR, CURSOR -> {}
+        case OPEN, CLOSE, TRASH, ERROR, CURSOR -> {}
       }
     }
   }

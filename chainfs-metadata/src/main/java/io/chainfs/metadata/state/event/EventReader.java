@@ -1,5 +1,6 @@
 package io.chainfs.metadata.state.event;
 
+import io.chainfs.metadata.state.store.Arguments;
 import static io.chainfs.protocol.message.ErrorCode.CURSOR_EXPIRED;
 import static io.chainfs.protocol.message.ErrorCode.INVALID_ARGUMENT;
 
@@ -65,6 +66,17 @@ public record EventReader(EventLog log, Namespace namespace, Counters counters) 
           Permissions.READ | Permissions.EXECUTE,
           resolved.path());
     }
+  }
+
+  public List<Long> selectTrashedFiles(List<Long> fileIds) throws ChainFsException {
+    Arguments.checkLimit("the file count", fileIds.size(), Limits.MAX_TRASH_QUERY_FILES);
+    return fileIds.stream()
+        .filter(
+            fileId -> {
+              ResolvedPath resolved = namespace.findPath(fileId);
+              return resolved != null && resolved.isInTrash();
+            })
+        .toList();
   }
 
   public String getCurrentCursor() {

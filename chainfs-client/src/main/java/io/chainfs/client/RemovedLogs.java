@@ -1,0 +1,110 @@
+package io.chainfs.client;
+
+import io.chainfs.protocol.Limits;
+import io.chainfs.protocol.message.WatchRequest;
+import io.chainfs.protocol.message.WatchResponse;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * The files that have left a followed tree, until their positions may be dropped. A file in the
+ * trash keeps its position, because its restore would otherwise deliver it again. Confined to the
+ * loop.
+ */
+final class RemovedLogs {
+  /** Bounds the consumer's position, and stays well below a gateway's limit for it. */
+  private static final int MAX_TRASHED_FILE_COUNT = 10_000;
+
+  /** No event reports that the trash has deleted a file. */
+  private static final long TRASH_CHECK_INTERVAL_NANOS = Duration.ofMinutes(10).toNanos();
+
+  private final AsyncClient client;
+  private final Set<FollowedLog> unchecked = new LinkedHashSet<>();
+
+  /** Whether each file was in the trash, at {@link #checkCursor} or earlier. */
+  private final Map<FollowedLog, Boolean> checked = new LinkedHashMap<>();
+
+  /** In the order of their removal. */
+  private final Set<FollowedLog> trashed = new LinkedHashSet<>();
+
+  private String checkCursor = "";
+  private long lastCheckNanos;
+
+  RemovedLogs(AsyncClient client) {
+    this.client = client;
+    lastCheckNanos = client.getEventLoop().nanoTime();
+  }
+
+  void addLog(FollowedLog log) {
+    checked.remove(log);
+    trashed.remove(log);
+    unchecked.add(log);
+  }
+
+  /** Cursors from before a restore of the metadata do not compare with the new ones. */
+  void forgetChecks() {
+    unchecked.addAll(checked.keySet());
+    checked.clear();
+    checkCursor = "";
+  }
+
+  /** A file that was not in the trash may have been restored by an event after {@code cursor}. */
+  boolean needsEventsAfter(String cursor) {
+    return cursor.compareTo(checkCursor) < 0;
+  }
+
+  boolean isCheckDue() {
+    long nowNanos = client.getEventLoop().nanoTime();
+    if (nowNanos - lastCheckNanos > TRASH_CHECK_INTERVAL_NANOS) {
+      lastCheckNanos = nowNanos;
+      trashed.removeIf(log -> !log.isRemoved());
+      unchecked.addAll(trashed);
+    }
+    return !unchecked.isEmpty();
+  }
+
+  /** Asks for one page of files whether they are in the trash. */
+  CompletableFuture<Void> checkTrash() {
+    List<FollowedLog> logs = unchecked.stream().limit(Limits.MAX_TRASH_QUERY_FILES).toList();
+    WatchRequest.Builder request = WatchRequest.newBuilder();
+    logs.forEach(log -> request.addTrashQueryFileIds(log.getFileId()));
+    return client.pollEvents(request.build()).thenAccept(response -> applyCheck(logs, response));
+  }
+
+  /** Call this once the consumer has {@code cursor}, and the tree's listings are complete. */
+  void confirmRemovals(String cursor) {
+    if (needsEventsAfter(cursor)) {
+      return;
+    }
+    checked.forEach(
+        (log, inTrash) -> {
+          if (inTrash && log.isRemoved()) {
+            trashed.add(log);
+            log.confirmTrash();
+          } else {
+            trashed.remove(log);
+            log.confirmRemoval();
+          }
+        });
+    checked.clear();
+    while (trashed.size() > MAX_TRASHED_FILE_COUNT) {
+      FollowedLog oldest = trashed.iterator().next();
+      trashed.remove(oldest);
+      oldest.confirmRemoval();
+    }
+  }
+
+  private void applyCheck(List<FollowedLog> logs, WatchResponse response) {
+    Set<Long> trashedIds = Set.copyOf(response.getTrashedFileIdsList());
+    for (FollowedLog log : logs) {
+      unchecked.remove(log);
+      checked.put(log, trashedIds.contains(log.getFileId()));
+    }
+    checkCursor = response.getCursor();
+  }
+}
