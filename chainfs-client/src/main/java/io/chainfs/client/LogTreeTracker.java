@@ -1,9 +1,9 @@
 package io.chainfs.client;
 
-import static io.chainfs.protocol.message.EventType.EVENT_PERMISSIONS;
 import static io.chainfs.protocol.message.EventType.EVENT_CLOSE;
 import static io.chainfs.protocol.message.EventType.EVENT_CREATE;
 import static io.chainfs.protocol.message.EventType.EVENT_DELETE;
+import static io.chainfs.protocol.message.EventType.EVENT_PERMISSIONS;
 import static io.chainfs.protocol.message.EventType.EVENT_RENAME;
 import static io.chainfs.protocol.message.EventType.EVENT_TRUNCATE;
 import static java.util.concurrent.CompletableFuture.completedFuture;
@@ -20,7 +20,6 @@ import io.chainfs.protocol.message.WatchRequest;
 import io.chainfs.protocol.message.WatchResponse;
 import io.chainfs.transport.EventLoop;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -153,7 +152,10 @@ final class LogTreeTracker {
     if (removedLogs.isCheckDue()) {
       return removedLogs.checkTrash();
     }
-    boolean idle = sweepCursor.isEmpty() && unlistedDirectories.isEmpty() && !removedLogs.needsEventsAfter(cursor);
+    boolean idle =
+        sweepCursor.isEmpty()
+            && unlistedDirectories.isEmpty()
+            && !removedLogs.needsEventsAfter(cursor);
     return pollEvents(idle ? Limits.MAX_WAIT_MILLIS : 0).thenAccept(this::applyEvents);
   }
 
@@ -163,7 +165,7 @@ final class LogTreeTracker {
             .setPath(rootPath)
             .setCursor(cursor)
             .setReportAppends(true)
-.setReportPermissions(true)
+            .setReportPermissions(true)
             .setWaitMillis(waitMillis)
             .build());
   }

@@ -96,7 +96,9 @@ final class Leases {
         });
   }
 
-  /** Shortens the writer's file. The cluster edits only closed files, so it is suspended meanwhile. */
+  /**
+   * Shortens the writer's file. The cluster edits only closed files, so it is suspended meanwhile.
+   */
   void truncateFile(LeasedWriter writer, long length) throws IOException {
     Node node = writer.node;
     node.lock.lock();

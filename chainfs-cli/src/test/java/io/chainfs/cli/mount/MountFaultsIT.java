@@ -1,14 +1,10 @@
 package io.chainfs.cli.mount;
 
-import static java.nio.file.StandardOpenOption.WRITE;
-import java.nio.channels.FileChannel;
-import io.chainfs.client.DirectoryFollower;
-import io.chainfs.client.DirectoryPosition;
-import io.chainfs.client.LogUpdate;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardOpenOption.APPEND;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.SYNC;
+import static java.nio.file.StandardOpenOption.WRITE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
@@ -23,8 +19,12 @@ import io.chainfs.cli.testing.RequiresFuse;
 import io.chainfs.cli.testing.Shell;
 import io.chainfs.client.ChainFsClient;
 import io.chainfs.client.ChainFsOutputStream;
+import io.chainfs.client.DirectoryFollower;
+import io.chainfs.client.DirectoryPosition;
+import io.chainfs.client.LogUpdate;
 import java.io.IOException;
 import java.io.InputStream;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;

@@ -20,6 +20,7 @@ import io.chainfs.protocol.message.CreateDirectoriesRequest;
 import io.chainfs.protocol.message.CreateRequest;
 import io.chainfs.protocol.message.DeleteRequest;
 import io.chainfs.protocol.message.Empty;
+import io.chainfs.protocol.message.PathCondition;
 import io.chainfs.protocol.message.RenameRequest;
 import io.chainfs.protocol.message.RetentionRule;
 import io.chainfs.protocol.message.SetAttributesRequest;
@@ -87,6 +88,22 @@ class RollingUpgradeTest {
     assertThat(cluster.leaderContext.getView().getSummary().getDirectoryCount())
         .isEqualTo(directoryCount)
         .isGreaterThan(1000);
+  }
+
+  @Test
+  void preconditionsAreRefusedBeforeFinalization() throws IOException {
+    cluster.restartMembers(ADDRESSES, NEW_RELEASE);
+    PathCondition condition = PathCondition.newBuilder().setPath("/absent").build();
+    CompletableFuture<Empty> result =
+        channel.mutate(
+            NamespaceMethods.CREATE_DIRECTORIES,
+            call ->
+                CreateDirectoriesRequest.newBuilder()
+                    .setCall(call.toBuilder().addPreconditions(condition))
+                    .setPath("/conditional")
+                    .build(),
+            TIMEOUT);
+    assertThat(simulation.awaitFailure(result)).hasMessageContaining("needs featureLevel=5");
   }
 
   @Test

@@ -132,7 +132,10 @@ public final class WatchService {
         reader.checkAccess(EventReader.createFilter(caller, request), /* mustExist= */ true);
       }
       return CompletableFuture.completedFuture(
-          WatchResponse.newBuilder().setCursor(reader.getCurrentCursor()).addAllTrashedFileIds(reader.selectTrashedFiles(request.getTrashQueryFileIdsList())).build());
+          WatchResponse.newBuilder()
+              .setCursor(reader.getCurrentCursor())
+              .addAllTrashedFileIds(reader.selectTrashedFiles(request.getTrashQueryFileIdsList()))
+              .build());
     } catch (ChainFsException e) {
       return CompletableFuture.failedFuture(e);
     }

@@ -126,7 +126,8 @@ public final class CommandDispatcher {
       case RENAME -> namespace.renamePath(command, timeMillis);
       case DELETE ->
           result.mergeFrom(namespace.deletePath(caller, command.getDelete(), timeMillis));
-      case SET_ATTRIBUTES -> namespace.setAttributes(caller, command.getSetAttributes(), timeMillis);
+      case SET_ATTRIBUTES ->
+          namespace.setAttributes(caller, command.getSetAttributes(), timeMillis);
       case FORBID_CONTINUATION -> writers.forbidContinuation(command.getForbidContinuation());
       case SET_STANDBY -> new StandbyCommands(tables).setStandby(command.getSetStandby());
       case RECORD_VISIBLE_LENGTH ->

@@ -352,7 +352,8 @@ public final class NamespaceCommands {
     tables.events.recordRestore(inode.getFileId(), timeMillis);
   }
 
-  public void setAttributes(Caller caller, SetAttributesRequest request, long timeMillis) throws ChainFsException {
+  public void setAttributes(Caller caller, SetAttributesRequest request, long timeMillis)
+      throws ChainFsException {
     ResolvedPath resolved = namespace.resolvePath(caller, request.getPath());
     DirectoryEntry entry = resolved.requireEntry();
     Inode.Builder inode = entry.inode().toBuilder();

@@ -1,6 +1,5 @@
 package io.chainfs.metadata.state.event;
 
-import io.chainfs.metadata.state.store.Arguments;
 import static io.chainfs.protocol.message.ErrorCode.CURSOR_EXPIRED;
 import static io.chainfs.protocol.message.ErrorCode.INVALID_ARGUMENT;
 
@@ -11,6 +10,7 @@ import io.chainfs.metadata.state.namespace.FilePath;
 import io.chainfs.metadata.state.namespace.Namespace;
 import io.chainfs.metadata.state.namespace.Permissions;
 import io.chainfs.metadata.state.namespace.ResolvedPath;
+import io.chainfs.metadata.state.store.Arguments;
 import io.chainfs.metadata.state.store.ClusterIdentity;
 import io.chainfs.metadata.state.store.Counters;
 import io.chainfs.protocol.ChainFsException;
@@ -50,7 +50,7 @@ public record EventReader(EventLog log, Namespace namespace, Counters counters) 
         path.toString(),
         path.getDepth(),
         request.getReportAppends(),
- request.getReportPermissions());
+        request.getReportPermissions());
   }
 
   /** Each event has the permissions of its own time. This check adds those of the present. */

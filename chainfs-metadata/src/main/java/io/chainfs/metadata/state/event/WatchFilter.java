@@ -1,10 +1,10 @@
 package io.chainfs.metadata.state.event;
 
-import static io.chainfs.protocol.message.EventType.EVENT_PERMISSIONS;
 import static io.chainfs.protocol.message.EventType.EVENT_APPEND;
 import static io.chainfs.protocol.message.EventType.EVENT_CLOSE;
 import static io.chainfs.protocol.message.EventType.EVENT_CREATE;
 import static io.chainfs.protocol.message.EventType.EVENT_DELETE;
+import static io.chainfs.protocol.message.EventType.EVENT_PERMISSIONS;
 import static io.chainfs.protocol.message.EventType.EVENT_RENAME;
 
 import io.chainfs.metadata.message.Caller;
@@ -19,7 +19,8 @@ import java.util.List;
  *
  * @param path normalized, and with {@code depth} components
  */
-public record WatchFilter(Caller caller, String path, int depth, boolean reportAppends, boolean reportPermissions) {
+public record WatchFilter(
+    Caller caller, String path, int depth, boolean reportAppends, boolean reportPermissions) {
   /** Returns up to two events, without cursors. */
   List<NamespaceEvent> selectEvents(EventRecord record) {
     NamespaceEvent event = record.getEvent();

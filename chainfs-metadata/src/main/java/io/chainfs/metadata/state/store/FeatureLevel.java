@@ -39,6 +39,9 @@ public enum FeatureLevel {
 
   /** Omits what levels 2 to 4 have added, because no leader serves below level 4. */
   public static FeatureLevel getRequiredLevel(Command command) {
+    if (command.getCall().getPreconditionsCount() > 0) {
+      return LEVEL_5;
+    }
     return switch (command.getOperationCase()) {
       case APPEND_STAGED, EXPIRE_EVENTS, SET_STANDBY, UPDATE_REPLICATION -> LEVEL_5;
       case CHANGE_OBJECT, EXPIRE_UPLOADS, CREATE_ACCESS_KEY, DELETE_ACCESS_KEY -> LEVEL_5;
