@@ -3,6 +3,7 @@ package io.chainfs.cli.mount;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeFalse;
 
 import io.chainfs.bench.support.MountProcess;
 import io.chainfs.bench.support.Tasks;
@@ -10,6 +11,7 @@ import io.chainfs.cli.testing.ClusterFixture;
 import io.chainfs.cli.testing.RequiresFuse;
 import io.chainfs.cli.testing.Shell;
 import io.chainfs.client.ChainFsClient;
+import io.chainfs.testing.ExpectedFailure;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -104,6 +106,21 @@ class MountProgramsIT {
         cat "$SECOND/installed"
         """;
     assertThat(runScript(CREATE_TREE + script)).isEqualTo("installed\nA\nb\nc\nz");
+  }
+
+  @Test
+  @ExpectedFailure("byte count at the former end")
+  void sendfileAtTheFormerEndSeesARemoteFlush() throws IOException {
+    String script =
+        """
+        printf old >log
+        exec 3<"$SECOND/log"
+        printf new >>log
+        python3 -c 'import os; print(os.sendfile(os.pipe()[1], 3, 3, 100))'
+        """;
+    String byteCount = runScript(script).strip();
+    assumeFalse(byteCount.equals("3"), "this kernel's sendfile honors direct I/O");
+    assertThat(byteCount).as("byte count at the former end").isEqualTo("3");
   }
 
   @Test
