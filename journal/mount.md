@@ -61,6 +61,9 @@ Cached pages outlived a remote rewrite of equal length. And when a concurrent `s
 | Remove each page 2 ms after its read, and before any reply with a length | Chosen (`PageCache`). Such reads lack `FUSE_READ_LOCKOWNER`. |
 | Keep the kernel's length too high, so that `sendfile` at the end of file asks the mount | Rejected: `lseek` to the end returns that same number whenever another call's reply overtakes its own |
 
+An invalidation waits uninterruptibly for a locked page, and so for a read that a killed mount never answers. Waiting first for the reads that we know was not enough:
+with four processes that reopened one file, 14 of 176 `SIGSTOP`s found such a thread. So a shell aborts the connection after a kill (`AbortWatchdog`).
+
 Two cases remain without an `fstat`, because the kernel then sends no request: `sendfile` returns 0 at the last length that it has seen, and a mount that is paused within those 2 ms keeps the pages.
 
 ## Replacing a killed mount

@@ -88,7 +88,7 @@ final class PageCache {
 
   private void removePages(Fill fill) {
     try {
-      // The kernel would wait for such a read uninterruptibly, so this process could not be killed.
+      // The kernel would wait for such a read uninterruptibly, which delays the end after a kill.
       awaitFills(fill.nodeId, fill::overlaps, other -> other.answered);
       connection.invalidatePages(fill.nodeId, fill.offset, fill.size);
     } finally {

@@ -242,7 +242,7 @@ class WatchIT {
         contents.merge(fileId, UTF_8.decode(update.data()).toString(), String::concat);
       }
       case TRUNCATE -> contents.put(fileId, "");
-      case OPEN, CLOSE, REMOVE, ERROR, GAP, CURSOR -> {}
+      case OPEN, CLOSE, REMOVE, TRASH, ERROR, GAP, CURSOR -> {}
     }
   }
 

@@ -262,6 +262,32 @@ class MountFaultsIT {
     assertThat(readFile("log")).isEqualTo("abc");
   }
 
+  /** The kill comes when the invalidation of a page waits for a read, or after 100 attempts. */
+  @Test
+  void killEndsAMountThatIsInvalidatingPages() throws IOException {
+    String script =
+        """
+        seq 200000 >file
+        for index in 1 2 3 4; do
+          python3 -c '
+        import os
+        output = os.open(os.devnull, os.O_WRONLY)
+        while True:
+            with open("file") as source:
+                os.sendfile(output, source.fileno(), 0, 1 << 20)' 2>/dev/null &
+        done
+        cd /
+        for attempt in {1..100}; do
+          kill -CONT $PID; sleep 0.05; kill -STOP $PID; sleep 0.05
+          if grep -qs '^State:.D' /proc/$PID/task/*/status; then break; fi
+        done
+        kill -KILL $PID
+        wait
+        """;
+    runScript("PID=" + mount.getProcess().pid() + "\n" + script);
+    mount.getProcess().onExit().join();
+  }
+
   @Test
   void unmountEndsTheProcess() throws IOException {
     runScript("echo abc >log; cd /; fusermount3 -u \"$MOUNT\"");

@@ -42,6 +42,9 @@ final class MountApi {
       NativeLibrary.getInstance(Platform.C_LIBRARY_NAME)
           .getFunction("syscall", Function.THROW_LAST_ERROR);
 
+  /** A line of {@code /proc/self/mountinfo}. */
+  private record Entry(String minorNumber, String type, List<String> options) {}
+
   private MountApi() {}
 
   /** Opens the local directory that the mounts at {@code directory} hide. */
@@ -65,7 +68,7 @@ final class MountApi {
    *     Linux before 6.5 lacks {@code MOVE_MOUNT_BENEATH}
    */
   static boolean insertMount(Path directory, int device, List<String> options) {
-    int mount = createMount(device, options);
+    int mount = createFuseMount(device, options);
     try {
       try {
         moveMount(mount, directory, MOVE_MOUNT_BENEATH);
@@ -87,6 +90,24 @@ final class MountApi {
    * root can create a file. Unlike a read-only mount, it passes fusermount3's permission check.
    */
   static boolean hasGuard(Path directory) throws IOException {
+    return listMounts(directory).stream()
+        .anyMatch(mount -> mount.type().equals("tmpfs") && mount.options().contains("nr_inodes=1"));
+  }
+
+  /** Returns the name in fusectl of the newest mount at {@code directory}. */
+  static String getConnectionId(Path directory) throws IOException {
+    return listMounts(directory).stream()
+        .reduce((earlier, later) -> later)
+        .orElseThrow(() -> new IOException("nothing is mounted at " + directory))
+        .minorNumber();
+  }
+
+  /** Returns the root of a fusectl that only this process sees, until it exits. */
+  static Path mountControlFileSystem() {
+    return Libc.getDescriptorPath(createMount("fusectl", List.of()));
+  }
+
+  private static List<Entry> listMounts(Path directory) throws IOException {
     String escapedPath =
         directory
             .toString()
@@ -95,17 +116,20 @@ final class MountApi {
             .replace("\t", "\\011")
             .replace("\n", "\\012");
     // Files.lines would fail on the path of another mount that is not UTF-8.
-    String table = new String(Files.readAllBytes(Path.of("/proc/self/mounts")), UTF_8);
+    String table = new String(Files.readAllBytes(Path.of("/proc/self/mountinfo")), UTF_8);
     return Stream.of(table.split("\n"))
         .map(line -> line.split(" ", -1))
-        .anyMatch(
+        .filter(fields -> fields[4].equals(escapedPath))
+        .map(
             fields ->
-                fields[1].equals(escapedPath)
-                    && fields[2].equals("tmpfs")
-                    && List.of(fields[3].split(",", -1)).contains("nr_inodes=1"));
+                new Entry(
+                    fields[2].substring(fields[2].indexOf(':') + 1),
+                    fields[fields.length - 3],
+                    List.of(fields[fields.length - 1].split(",", -1))))
+        .toList();
   }
 
-  private static int createMount(int device, List<String> options) {
+  private static int createFuseMount(int device, List<String> options) {
     List<String> allOptions = new ArrayList<>(options);
     allOptions.addAll(
         List.of(
@@ -113,9 +137,13 @@ final class MountApi {
             "rootmode=40000",
             "user_id=" + Integer.toUnsignedString(Libc.getuid()),
             "group_id=" + Integer.toUnsignedString(Libc.getgid())));
-    int context = invokeCall(SYS_FSOPEN, "fuse", FSOPEN_CLOEXEC);
+    return createMount("fuse", allOptions);
+  }
+
+  private static int createMount(String type, List<String> options) {
+    int context = invokeCall(SYS_FSOPEN, type, FSOPEN_CLOEXEC);
     try {
-      for (String option : allOptions) {
+      for (String option : options) {
         String[] parts = option.split("=", 2);
         if (parts.length == 1) {
           invokeCall(SYS_FSCONFIG, context, FSCONFIG_SET_FLAG, option, null, 0);

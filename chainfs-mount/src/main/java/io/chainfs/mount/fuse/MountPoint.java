@@ -93,7 +93,10 @@ public final class MountPoint {
 
   /** Attaches a new connection, and returns its descriptor. */
   int mount(boolean readOnly, boolean allowOther) throws IOException {
-    return covered ? replaceMount(readOnly, allowOther) : mountWithLibfuse(readOnly, allowOther);
+    int descriptor =
+        covered ? replaceMount(readOnly, allowOther) : mountWithLibfuse(readOnly, allowOther);
+    AbortWatchdog.startProcess(directory);
+    return descriptor;
   }
 
   private int replaceMount(boolean readOnly, boolean allowOther) throws IOException {
