@@ -9,6 +9,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ForkJoinPool;
@@ -44,6 +45,7 @@ public final class FlowControl {
   private static volatile boolean stopped;
 
   private static final class Writer {
+    final ChainFsClient client;
     final String path;
     final int index;
     final boolean greedy;
@@ -55,6 +57,7 @@ public final class FlowControl {
     volatile long requestedLength;
 
     Writer(ChainFsClient client, String path, int index, boolean greedy, boolean blocking) {
+      this.client = client;
       this.path = path;
       this.index = index;
       this.greedy = greedy;
@@ -199,6 +202,32 @@ public final class FlowControl {
         Arrays.stream(byteCounts, writerCount, byteCounts.length).sum() / micros,
         REBUILD_COUNTS);
     REBUILD_COUNTS.clear();
+    if (Boolean.getBoolean("heads")) {
+      printSharesByHead(writers.subList(0, writerCount), byteCounts, logs.getAverage());
+    }
+  }
+
+  private static void printSharesByHead(List<Writer> writers, long[] byteCounts, double meanBytes)
+      throws IOException {
+    Map<String, List<Double>> sharesByHead = new TreeMap<>();
+    for (Writer writer : writers) {
+      var blocks = writers.get(0).client.getBlockLocations(writer.path);
+      sharesByHead
+          .computeIfAbsent(blocks.get(blocks.size() - 1).addresses().get(0), head -> new ArrayList<>())
+          .add(byteCounts[writer.index] / meanBytes);
+    }
+    sharesByHead.forEach(
+        (head, shares) -> {
+          shares.sort(null);
+          System.out.printf(
+              "  %s: writers=%d share min/p10/p50/max=%.2f/%.2f/%.2f/%.2f%n",
+              head,
+              shares.size(),
+              shares.get(0),
+              shares.get(shares.size() / 10),
+              shares.get(shares.size() / 2),
+              shares.get(shares.size() - 1));
+        });
   }
 
   private static void paceWriters(List<Writer> writers) {

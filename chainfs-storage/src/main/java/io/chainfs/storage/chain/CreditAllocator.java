@@ -72,6 +72,11 @@ final class CreditAllocator {
       return MIN_WINDOW_BYTES;
     }
     long shareBytes = OVERCOMMIT_FACTOR * budget.getTotalBytes() / Math.max(1, windowCount);
+    if (head && !clientsById.isEmpty()) {
+      // With more than a backlogged client's share, a stream would bypass admission. Its bytes
+      // would then enlarge the budget, and so this window, at the expense of other heads.
+      shareBytes = Math.min(shareBytes, budget.getTotalBytes() / clientsById.size());
+    }
     return Math.max(
         head ? MIN_WINDOW_BYTES : quantumBytes, Math.min(shareBytes, MAX_IDLE_WINDOW_BYTES));
   }

@@ -48,6 +48,15 @@ class CreditAllocatorTest {
   }
 
   @Test
+  void idleWindowDoesNotExceedTheShareOfABackloggedClient() {
+    int clientCount = 128;
+    CreditWindow idle = createWindow(0);
+    LongStream.rangeClosed(1, clientCount).forEach(this::createBackloggedWindow);
+
+    assertThat(idle.grantCredit()).isEqualTo(BUDGET_BYTES / clientCount);
+  }
+
+  @Test
   void headAdmitsClientsInRoundRobinOrder() {
     allocator = createAllocator(8 << 10, /* head= */ true);
     Stream.of(1, 1, 1, 1, 1, 1, 2, 3).map(this::createBackloggedWindow).toList().stream()
