@@ -26,6 +26,7 @@ import io.chainfs.cli.file.TruncateCommand;
 import io.chainfs.cli.file.WatchCommand;
 import io.chainfs.cli.lifecycle.QuotaCommand;
 import io.chainfs.cli.lifecycle.RetentionCommand;
+import io.chainfs.cli.lifecycle.SnapshotCommand;
 import io.chainfs.cli.lifecycle.TrashCommand;
 import io.chainfs.cli.server.GatewayCommand;
 import io.chainfs.cli.server.MetadataCommand;
@@ -175,6 +176,7 @@ public final class Main {
     factories.put("chown", ChangeOwnerCommand::new);
     factories.put("quota", QuotaCommand::new);
     factories.put("retention", RetentionCommand::new);
+    factories.put("snapshot", SnapshotCommand::new);
     factories.put("recover-lease", RecoverLeaseCommand::new);
     factories.put("fsck", FsckCommand::new);
     factories.put("admin", AdminCommand::new);

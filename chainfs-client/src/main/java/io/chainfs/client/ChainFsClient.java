@@ -575,6 +575,10 @@ public final class ChainFsClient implements Closeable {
     LoopCalls.callCancelable(client, scope -> scope.setRetention(path, policy));
   }
 
+  public ChainFsSnapshots getSnapshots() {
+    return new ChainFsSnapshots(client);
+  }
+
   public ChainFsTrash getTrash() {
     return new ChainFsTrash(loop, client);
   }

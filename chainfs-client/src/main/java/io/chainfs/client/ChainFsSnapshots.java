@@ -1,8 +1,11 @@
 package io.chainfs.client;
 
+import io.chainfs.client.error.PathNotFoundException;
+import io.chainfs.protocol.NamespaceMethods;
 import io.chainfs.protocol.RpcMethod;
 import io.chainfs.protocol.SnapshotMethods;
 import io.chainfs.protocol.message.Empty;
+import io.chainfs.protocol.message.GetUsageRequest;
 import io.chainfs.protocol.message.ListSnapshotsResponse;
 import io.chainfs.protocol.message.PathRequest;
 import io.chainfs.protocol.message.SetSnapshotScheduleRequest;
@@ -10,7 +13,10 @@ import io.chainfs.protocol.message.SnapshotRequest;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
+import java.time.ZoneOffset;
+import java.time.format.DateTimeFormatter;
 import java.util.List;
+import java.util.Locale;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -22,10 +28,18 @@ public final class ChainFsSnapshots {
   /** Creates a snapshot in each {@code interval}, and keeps the last {@code keepCount} of those. */
   public record Schedule(Duration interval, int keepCount) {}
 
+  private static final DateTimeFormatter NAME_FORMAT =
+      DateTimeFormatter.ofPattern("'s'uuuuMMdd-HHmmss.SSS", Locale.ROOT).withZone(ZoneOffset.UTC);
+
   private final AsyncClient client;
 
   ChainFsSnapshots(AsyncClient client) {
     this.client = client;
+  }
+
+  /** Returns the current time as a name, in the format of HDFS. */
+  public static String generateName() {
+    return NAME_FORMAT.format(Instant.now());
   }
 
   /** Returns the path at which a snapshot of {@code directory} is read. */
@@ -64,6 +78,24 @@ public final class ChainFsSnapshots {
                     info.getFileCount(),
                     info.getRetainedBytes()))
         .toList();
+  }
+
+  /** Returns whether a path, which need not exist, leads into the snapshots of a directory. */
+  public boolean containsPath(String path) throws IOException {
+    PathArguments.checkEncoding(path);
+    for (String prefix = path;
+        prefix.contains("/" + SnapshotMethods.DIRECTORY_NAME);
+        prefix = prefix.substring(0, prefix.lastIndexOf('/'))) {
+      GetUsageRequest request = GetUsageRequest.newBuilder().setPath(prefix).build();
+      try {
+        return LoopCalls.callCancelable(
+                client, scope -> scope.call(NamespaceMethods.GET_USAGE, request))
+            .getInSnapshot();
+      } catch (PathNotFoundException e) {
+        // The deepest existing ancestor decides.
+      }
+    }
+    return false;
   }
 
   public Optional<Schedule> getSchedule(String directory) throws IOException {

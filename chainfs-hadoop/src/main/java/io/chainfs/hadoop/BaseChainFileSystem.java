@@ -1,6 +1,7 @@
 package io.chainfs.hadoop;
 
 import io.chainfs.client.ChainFsClient;
+import io.chainfs.client.ChainFsSnapshots;
 import io.chainfs.client.ChainFsTrash;
 import io.chainfs.client.ClientSettings;
 import io.chainfs.client.CreateOptions;
@@ -484,6 +485,20 @@ public class BaseChainFileSystem extends FileSystem {
                 Conversions.convertTime(accessMillis)));
   }
 
+  /** Needs the role {@code ADMIN}, and no earlier {@code allowSnapshot}. */
+  @Override
+  public Path createSnapshot(Path path, @Nullable String name) throws IOException {
+    String snapshotName = name == null || name.isEmpty() ? ChainFsSnapshots.generateName() : name;
+    runMutation(() -> client.getSnapshots().create(toClientPath(path), snapshotName));
+    return new Path(
+        SCHEME, uri.getAuthority(), ChainFsSnapshots.getPath(toClientPath(path), snapshotName));
+  }
+
+  @Override
+  public void deleteSnapshot(Path path, String name) throws IOException {
+    runMutation(() -> client.getSnapshots().delete(toClientPath(path), name));
+  }
+
   /** Fences the writer, and returns whether the file is closed. */
   public boolean recoverLease(Path path) throws IOException {
     return HadoopErrors.call(() -> client.recoverLease(toClientPath(path), LEASE_RECOVERY_WAIT))
@@ -520,6 +535,7 @@ public class BaseChainFileSystem extends FileSystem {
               CommonPathCapabilities.FS_CONCAT,
               CommonPathCapabilities.FS_TRUNCATE,
               CommonPathCapabilities.FS_PERMISSIONS,
+              CommonPathCapabilities.FS_SNAPSHOTS,
               CommonPathCapabilities.LEASE_RECOVERABLE ->
               true;
           default -> false;

@@ -114,6 +114,16 @@ public final class ChainFs extends DelegateToFileSystem {
     return fileSystem.listLocatedStatus(path);
   }
 
+  @Override
+  public Path createSnapshot(Path path, String name) throws IOException {
+    return fileSystem.createSnapshot(path, name);
+  }
+
+  @Override
+  public void deleteSnapshot(Path path, String name) throws IOException {
+    fileSystem.deleteSnapshot(path, name);
+  }
+
   /** Does nothing, because every read is linearizable. */
   @Override
   public void msync() {}

@@ -31,6 +31,8 @@ final class Errnos {
           switch (opcode) {
             // Programs take EINVAL from fsync to mean that the file needs none.
             case READ, WRITE, FSYNC, FLUSH -> Errno.EIO;
+            // The move crosses the boundary of a directory with snapshots, so mv must copy.
+            case RENAME, RENAME2 -> Errno.EXDEV;
             default -> Errno.EINVAL;
           };
       case LIMIT_EXCEEDED ->

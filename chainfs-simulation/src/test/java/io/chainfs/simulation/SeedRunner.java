@@ -19,6 +19,10 @@ public final class SeedRunner {
   /** One seed of this many has watchers. */
   private static final int WATCH_SEED_INTERVAL = 20;
 
+  /** One seed of this many takes snapshots. It is coprime to the other intervals. */
+  private static final int SNAPSHOT_SEED_INTERVAL =
+      Integer.getInteger("snapshot.seed.interval", 11);
+
   private static final int MAX_FAILURE_COUNT = 100;
   private static final int MAX_DEFAULT_THREAD_COUNT = 12;
 
@@ -89,6 +93,9 @@ public final class SeedRunner {
       SeededRun run = new SeededRun(seed, PlantedBug.NONE);
       if (seed % WATCH_SEED_INTERVAL == 0) {
         run.enableWatches();
+      }
+      if (seed % SNAPSHOT_SEED_INTERVAL == 0) {
+        run.enableSnapshots();
       }
       try {
         run.run();

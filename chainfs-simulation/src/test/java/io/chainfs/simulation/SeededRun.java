@@ -10,6 +10,7 @@ import io.chainfs.simulation.history.HistoryListener;
 import io.chainfs.simulation.invariant.CleanShutdown;
 import io.chainfs.simulation.invariant.CompleteWatches;
 import io.chainfs.simulation.invariant.Durability;
+import io.chainfs.simulation.invariant.ImmutableSnapshots;
 import io.chainfs.simulation.invariant.LinearizableNamespace;
 import io.chainfs.simulation.invariant.Liveness;
 import io.chainfs.simulation.invariant.MonotonicLength;
@@ -64,6 +65,7 @@ public final class SeededRun {
   private Predicate<HistoryListener> listenerFilter = listener -> true;
 
   private boolean watchesEnabled;
+  private boolean snapshotsEnabled;
 
   public SeededRun(long seed, PlantedBug bug) {
     this.simulation = new Simulation(seed);
@@ -85,6 +87,12 @@ public final class SeededRun {
   /** Adds two watchers, and the content clients. */
   public SeededRun enableWatches() {
     watchesEnabled = true;
+    return this;
+  }
+
+  /** Adds a client that takes snapshots of the root. */
+  public SeededRun enableSnapshots() {
+    snapshotsEnabled = true;
     return this;
   }
 
@@ -116,6 +124,10 @@ public final class SeededRun {
     if (stagedAppends) {
       workload.startStagedAppendClients(coverage);
     }
+    ImmutableSnapshots snapshots = new ImmutableSnapshots(cluster, history, coverage);
+    if (snapshotsEnabled) {
+      workload.startSnapshotClient(snapshots, coverage);
+    }
     FaultInjector faults =
         new FaultInjector(
             cluster, workload.getNamespaceClients(), sampler, history, coverage, faultNameFilter);
@@ -137,6 +149,9 @@ public final class SeededRun {
     workload.requestStop();
     Liveness liveness = new Liveness(cluster, history);
     liveness.awaitIdleClients(workload);
+    if (snapshotsEnabled) {
+      snapshots.verifyAndDeleteSnapshots(liveness);
+    }
     if (stagedAppends) {
       workload.verifyAndDeleteAppends(liveness);
     }

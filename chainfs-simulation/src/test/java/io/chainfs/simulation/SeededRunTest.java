@@ -24,7 +24,8 @@ class SeededRunTest {
     assertThat(getSeedShare(runner, StandbyCounter.PROMOTED)).isGreaterThan(0.15);
     assertThat(getSeedShare(runner, StandbyCounter.DEMOTED)).isGreaterThan(0.08);
     assertThat(getSeedShare(runner, StandbyCounter.PROMOTED_AFTER_DEMOTION)).isGreaterThan(0.01);
-    assertThat(runner.getCoverage().getCounts()).containsKey("staged append: published");
+    assertThat(runner.getCoverage().getCounts())
+        .containsKeys("staged append: published", "snapshot: entries compared with the model");
   }
 
   @Test

@@ -47,6 +47,12 @@ public final class RecoverLeaseCommand extends ClientCommand {
     RemotePath file = parsePath(path);
     if (longest) {
       file.client().getAdmin().acceptLongestReplica(file.path());
+      if (file.findStatus().isEmpty()) {
+        output.printReport(
+            Map.of("path", file.path()),
+            writer -> writer.println("Accepted; the path has no file"));
+        return;
+      }
     }
     LeaseRecoveryStatus recovery = file.client().recoverLease(file.path(), TIMEOUT.parse(timeout));
     if (!recovery.closed()) {

@@ -39,6 +39,8 @@ final class StatusCommand extends ClientCommand {
             .addRow("Missing blocks:", BlockCounts.formatMissingCount(summary))
             .addRow("Under-replicated blocks:", BlockCounts.formatUnderReplicatedCount(summary))
             .addRow("Quarantined replicas:", summary.getQuarantinedReplicaCount())
+            .addRow("Snapshots:", summary.getSnapshotCount())
+            .addRow("Kept only by snapshots:", Units.formatSize(summary.getSnapshotBytes()))
             .addRow("Repair backlog:", summary.getRepairBacklog())
             .addRow("Pending lease recoveries:", summary.getPendingRecoveryCount())
             .addRow("Pipeline recoveries (this term):", summary.getPipelineRecoveryCount())

@@ -84,10 +84,15 @@ final class TreeCheck {
     }
   }
 
-  /** Only the walk reports the entries that the caller cannot read. */
+  /**
+   * Only the walk reports the entries that the caller cannot read, and only the scan finds the
+   * blocks that snapshots keep.
+   */
   private boolean prefersScan(long directoryId, UsageInfo usage) throws IOException {
-    return usage.getFileCount()
-            >= admin.getClusterSummary().getBlockCount() / SCANNED_BLOCKS_PER_CALL
+    return !usage.getInSnapshot()
+        && (usage.getSnapshotBytes() > 0
+            || usage.getFileCount()
+                >= admin.getClusterSummary().getBlockCount() / SCANNED_BLOCKS_PER_CALL)
         && checkPage(createScanRequest(directoryId).setStartBlockId(Long.MAX_VALUE))
             .getUnrestricted();
   }

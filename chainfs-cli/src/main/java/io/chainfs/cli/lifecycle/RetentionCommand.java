@@ -83,7 +83,7 @@ public final class RetentionCommand {
           table::print);
     }
 
-    private static String formatAge(Duration age) {
+    static String formatAge(Duration age) {
       return age.equals(Duration.ofDays(age.toDays()))
           ? age.toDays() + "d"
           : age.toString().substring("PT".length()).toLowerCase(Locale.ROOT);

@@ -1,18 +1,29 @@
 package io.chainfs.cli.transfer;
 
+import static java.util.Objects.requireNonNull;
+
 import io.chainfs.cli.client.RemotePath;
 import io.chainfs.cli.client.TrashOption;
 import io.chainfs.cli.support.FileModes;
 import io.chainfs.cli.support.IoConsumer;
 import io.chainfs.cli.support.SourceNames;
 import io.chainfs.client.CreateOptions;
+import io.chainfs.client.FileAttributes;
 import io.chainfs.client.FileStatus;
+import io.chainfs.client.error.PathNotFoundException;
+import io.chainfs.client.error.PermissionDeniedException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.NotDirectoryException;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** The {@code cp} command. */
@@ -28,7 +39,15 @@ public final class CopyCommand extends TransferCommand {
       description = "The destination is the new path or a directory.")
   List<String> arguments;
 
+  @Option(
+      names = {"-p", "--preserve"},
+      description = "Keep modes and times, and owners and groups as far as permitted.")
+  boolean preserve;
+
   @Mixin TrashOption trash;
+
+  /** With --preserve, parents first. Each new entry changes the time of its directory. */
+  private final Map<RemotePath, FileStatus> copiedDirectories = new LinkedHashMap<>();
 
   @Override
   void measureSources(ProgressBar progress) throws IOException {
@@ -55,6 +74,19 @@ public final class CopyCommand extends TransferCommand {
                 queue));
   }
 
+  @Override
+  void finishTransfers() throws IOException {
+    List<RemotePath> directories = new ArrayList<>(copiedDirectories.keySet());
+    Collections.reverse(directories);
+    for (RemotePath directory : directories) {
+      try {
+        copyAttributes(requireNonNull(copiedDirectories.get(directory)), directory);
+      } catch (PermissionDeniedException | PathNotFoundException e) {
+        reportError(e);
+      }
+    }
+  }
+
   private List<String> getSources() {
     return arguments.subList(0, arguments.size() - 1);
   }
@@ -71,6 +103,9 @@ public final class CopyCommand extends TransferCommand {
           int mode = FileModes.applyUmask(status.mode());
           if (status.directory()) {
             target.client().createDirectories(target.path(), mode | 0700);
+            if (preserve) {
+              copiedDirectories.put(target, status);
+            }
             return;
           }
           CreateOptions options =
@@ -95,5 +130,32 @@ public final class CopyCommand extends TransferCommand {
       RemoteFiles.writeFile(
           target, options, trash, output -> Streams.copy(input, output, listener));
     }
+    if (preserve) {
+      copyAttributes(source, target);
+    }
+  }
+
+  /** As in coreutils, a user who may not set the owner or the group keeps the copy. */
+  private static void copyAttributes(FileStatus source, RemotePath target) throws IOException {
+    try {
+      setAttributes(source, target, source.owner(), source.group());
+    } catch (PermissionDeniedException ownerDenial) {
+      try {
+        setAttributes(source, target, null, source.group());
+      } catch (PermissionDeniedException groupDenial) {
+        setAttributes(source, target, null, null);
+      }
+    }
+  }
+
+  private static void setAttributes(
+      FileStatus source, RemotePath target, @Nullable String owner, @Nullable String group)
+      throws IOException {
+    target
+        .client()
+        .setAttributes(
+            target.path(),
+            new FileAttributes(
+                owner, group, source.mode(), source.modificationTime(), source.accessTime(), null));
   }
 }

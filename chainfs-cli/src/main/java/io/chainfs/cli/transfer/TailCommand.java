@@ -62,6 +62,11 @@ public final class TailCommand extends ClientCommand {
           "invalid value '" + lineCount + "' for --lines: expected an unsigned integer");
     }
     RemotePath file = parsePath(path);
+    if ((follow || followPath) && file.client().getSnapshots().containsPath(file.path())) {
+      // A snapshot never changes, so there is nothing to wait for.
+      follow = false;
+      followPath = false;
+    }
     if (followPath) {
       followRotations(file);
       return;

@@ -30,6 +30,9 @@ abstract class TransferCommand extends ClientCommand {
 
   abstract void submitTransfers(TransferQueue queue) throws IOException;
 
+  /** Runs after the last transfer has ended. */
+  void finishTransfers() throws IOException {}
+
   boolean writesStandardOutput() {
     return false;
   }
@@ -49,6 +52,7 @@ abstract class TransferCommand extends ClientCommand {
     try (TransferQueue queue = new TransferQueue(progress, this::reportError)) {
       submitTransfers(queue);
     }
+    finishTransfers();
   }
 
   final void measureRemoteSources(List<String> sources, ProgressBar progress) throws IOException {

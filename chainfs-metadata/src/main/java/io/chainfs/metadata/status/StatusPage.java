@@ -102,6 +102,10 @@ final class StatusPage {
     figures.put(
         "Logs without a ready standby", Figures.formatCount(summary.getUnreadyStandbyCount()));
     figures.put("Blocks", Figures.formatCount(summary.getBlockCount()));
+    if (summary.getSnapshotCount() > 0) {
+      figures.put("Snapshots", Figures.formatCount(summary.getSnapshotCount()));
+      figures.put("Kept only by snapshots", Units.formatSize(summary.getSnapshotBytes()));
+    }
     figures.put("Under-replicated", BlockCounts.formatUnderReplicatedCount(summary));
     figures.put("Missing blocks", BlockCounts.formatMissingCount(summary));
     html.appendMarkup("<dl>");

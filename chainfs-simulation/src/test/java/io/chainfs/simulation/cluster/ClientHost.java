@@ -8,14 +8,17 @@ import io.chainfs.config.Settings;
 import io.chainfs.protocol.AdminMethods;
 import io.chainfs.protocol.ChainFsException;
 import io.chainfs.protocol.NamespaceMethods;
+import io.chainfs.protocol.RpcMethod;
 import io.chainfs.protocol.message.AppendRequest;
 import io.chainfs.protocol.message.CreateRequest;
 import io.chainfs.protocol.message.DeclareLostRequest;
 import io.chainfs.protocol.message.DeclareLostResponse;
+import io.chainfs.protocol.message.Empty;
 import io.chainfs.protocol.message.LocateBlocksRequest;
 import io.chainfs.protocol.message.LocatedBlock;
 import io.chainfs.protocol.message.OpenWriterResponse;
 import io.chainfs.protocol.message.RecoverLeaseRequest;
+import io.chainfs.protocol.message.SnapshotRequest;
 import io.chainfs.transport.TransportSettings;
 import io.chainfs.transport.rpc.ClusterLocator;
 import io.chainfs.transport.rpc.PinnedNetwork;
@@ -88,6 +91,13 @@ public final class ClientHost extends SimulatedHost {
     RecoverLeaseRequest.Builder request =
         RecoverLeaseRequest.newBuilder().setPath(path).setAcceptLongest(true);
     return client.mutate(NamespaceMethods.RECOVER_LEASE, call -> request.setCall(call).build());
+  }
+
+  public CompletableFuture<Empty> changeSnapshot(
+      RpcMethod<SnapshotRequest, Empty> method, String path, String name) {
+    return client.mutate(
+        method,
+        call -> SnapshotRequest.newBuilder().setCall(call).setPath(path).setName(name).build());
   }
 
   public CompletableFuture<List<LocatedBlock>> locateBlocks(String path) {

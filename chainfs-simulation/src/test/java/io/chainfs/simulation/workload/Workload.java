@@ -14,6 +14,7 @@ import io.chainfs.simulation.cluster.ClientHost;
 import io.chainfs.simulation.cluster.SimulatedCluster;
 import io.chainfs.simulation.history.History;
 import io.chainfs.simulation.invariant.AtomicAppends;
+import io.chainfs.simulation.invariant.ImmutableSnapshots;
 import io.chainfs.simulation.invariant.LinearizableContent;
 import io.chainfs.simulation.invariant.Liveness;
 import io.chainfs.transport.PeerIdentity;
@@ -93,6 +94,14 @@ public final class Workload {
         2,
         1,
         (workload, host) -> new StagedAppendActor(workload, host, appendInvariant, coverage));
+  }
+
+  public void startSnapshotClient(ImmutableSnapshots invariant, Coverage coverage) {
+    startClients(
+        "snapshots",
+        1,
+        1,
+        (workload, host) -> new SnapshotActor(workload, host, invariant, coverage));
   }
 
   /** Reads the target of the staged appends, and deletes it so that no replica may remain. */

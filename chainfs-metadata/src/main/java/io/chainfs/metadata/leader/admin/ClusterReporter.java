@@ -90,6 +90,8 @@ public final class ClusterReporter {
                     .count())
         .setFileCount(view.getSummary().getFileCount())
         .setBlockCount(view.getSummary().getBlockCount())
+        .setSnapshotCount(view.getSummary().getSnapshotCount())
+        .setSnapshotBytes(view.getSummary().getSnapshotBytes())
         .setOpenFileCount(view.getOpenFiles().size())
         .setUnreadyStandbyCount(standbys.countUnreadyBlocks())
         .setRepairBacklog(view.getRepairBacklog())

@@ -10,6 +10,7 @@ import io.chainfs.metadata.message.CommandResult;
 import io.chainfs.metadata.message.OpenFile;
 import io.chainfs.metadata.message.StartRecoveryCommand;
 import io.chainfs.metadata.service.runtime.RequestClass;
+import io.chainfs.metadata.state.namespace.DirectoryEntry;
 import io.chainfs.metadata.state.namespace.Permissions;
 import io.chainfs.protocol.ChainFsException;
 import io.chainfs.protocol.Limits;
@@ -237,6 +238,18 @@ public final class LeaseRecoveryService {
           "RecoverLease request size is %d bytes; a path has at most %d"
               .formatted(request.getSerializedSize(), Limits.MAX_PATH_BYTES));
     }
+    if (request.getAcceptLongest()
+        && request.getPath().startsWith("/" + DirectoryEntry.DELETED_NAME_PREFIX)
+        && !Permissions.createCaller(peer).getRestricted()) {
+      // No lookup reaches a deleted file that snapshots need, but operators are shown this path.
+      for (OpenFile file : runtime.getView().getOpenFiles().values()) {
+        if (isRecovering(file.getFileId())
+            && request.getPath().equals(runtime.getView().getPath(file.getFileId()))) {
+          acceptLongest(peer, file);
+          return awaitRecovery(createHandle(file), request.getWaitMillis());
+        }
+      }
+    }
     if (request.hasOwnLease()) {
       return runtime
           .getContext()
@@ -260,16 +273,20 @@ public final class LeaseRecoveryService {
         .propose(command, RequestClass.RECOVERY)
         .thenCompose(
             result -> {
-              Recovery recovery = recoveries.get(result.getOpenFile().getFileId());
-              if (request.getAcceptLongest() && recovery != null && recovery.restored != null) {
-                logger.warn(
-                    "user={} accepts the longest replica of fileId={}",
-                    command.getCaller().getUser(),
-                    result.getOpenFile().getFileId());
-                recovery.restored.acceptLongest();
+              if (request.getAcceptLongest()) {
+                acceptLongest(peer, result.getOpenFile());
               }
               return awaitRecovery(createHandle(result.getOpenFile()), request.getWaitMillis());
             });
+  }
+
+  private void acceptLongest(PeerIdentity peer, OpenFile file) {
+    Recovery recovery = recoveries.get(file.getFileId());
+    if (recovery != null && recovery.restored != null) {
+      logger.warn(
+          "user={} accepts the longest replica of fileId={}", peer.name(), file.getFileId());
+      recovery.restored.acceptLongest();
+    }
   }
 
   /** The command checks only the epoch, whose holder never changes. */

@@ -75,6 +75,8 @@ public final class LeaderMetrics {
     registerGauge("under.replicated.blocks", ClusterSummary::getUnderReplicatedBlockCount);
     registerGauge("quarantined.replicas", ClusterSummary::getQuarantinedReplicaCount);
     registerGauge("quarantined.bytes", ClusterSummary::getQuarantinedBytes);
+    registerGauge("snapshots", ClusterSummary::getSnapshotCount);
+    registerGauge("snapshot.bytes", ClusterSummary::getSnapshotBytes);
     registerGauge("pending.recoveries", ClusterSummary::getPendingRecoveryCount);
   }
 

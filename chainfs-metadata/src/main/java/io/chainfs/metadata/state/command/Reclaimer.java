@@ -58,7 +58,8 @@ public final class Reclaimer {
       return false;
     }
     tables.namespace.addEntry(
-        new DirectoryEntry(Namespace.NO_PARENT_ID, ".deleted-" + fileId, inode));
+        new DirectoryEntry(
+            Namespace.NO_PARENT_ID, DirectoryEntry.DELETED_NAME_PREFIX + fileId, inode));
     tables.snapshots.storeScope(fileId, scope);
     tables.leases.getTree().updateParent(fileId);
     deferredFileIds.add(fileId);
@@ -149,10 +150,19 @@ public final class Reclaimer {
     return !tables.leases.getTree().containsInode(fileId);
   }
 
-  /** A recovery that cannot finish must not outlast the snapshots that need it. */
+  /** A recovery that cannot finish must not outlast the snapshots that need it, or its replicas. */
   private boolean canRelease(long deferredFileId) {
     return isClosed(deferredFileId)
-        || tables.snapshots.findNewest(tables.snapshots.findScope(deferredFileId)) == null;
+        || tables.snapshots.findNewest(tables.snapshots.findScope(deferredFileId)) == null
+        || (isDeclaredLost(tables.leases.getTree().getFirstOpenFileId(deferredFileId))
+            && tables.leases.getTree().listOpenFileIds(deferredFileId).stream()
+                .allMatch(this::isDeclaredLost));
+  }
+
+  private boolean isDeclaredLost(long openFileId) {
+    OpenFile file = requireNonNull(tables.leases.getFiles().get(openFileId));
+    return file.getBlockIdsCount() > 0
+        && RecoveryCommands.areMembersDeclaredLost(tables.blocks.getBlock(file.getBlockIds(0)));
   }
 
   private void releaseDeferredInode(long fileId) {

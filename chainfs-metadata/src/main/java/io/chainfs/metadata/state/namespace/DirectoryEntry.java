@@ -6,6 +6,9 @@ import io.chainfs.metadata.state.store.Table;
 
 /** An inode with the parent and name under which it is stored. */
 public record DirectoryEntry(long parentId, String name, Inode inode) {
+  /** Names a deleted inode whose open files are recovered before it is freed. */
+  public static final String DELETED_NAME_PREFIX = ".deleted-";
+
   public static DirectoryEntry createStaged(Inode file) {
     return new DirectoryEntry(Namespace.NO_PARENT_ID, ".staged-" + file.getFileId(), file);
   }

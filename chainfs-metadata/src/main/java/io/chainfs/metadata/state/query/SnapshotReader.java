@@ -229,8 +229,7 @@ public final class SnapshotReader {
   /**
    * Lists a file's extents from the one that contains {@code offset}. The last ones may be open.
    */
-  List<FileBlockIndex.Extent> listExtents(SnapshotPath path, long offset, int limit)
-      throws ChainFsException {
+  List<FileBlockIndex.Extent> listExtents(SnapshotPath path, long offset, int limit) {
     Inode file = path.getInode();
     long sealedLength =
         file.getSealedLength()
@@ -264,34 +263,42 @@ public final class SnapshotReader {
     }
     long fileOffset = sealedLength;
     for (ExtentRecord extent : file.getOpenExtentsList()) {
-      if (extents.size() < limit && offset < fileOffset + extent.getLength()) {
-        extents.add(
-            new FileBlockIndex.Extent(
-                fileOffset, extent.getLength(), requireOpenExtentBlock(path, extent)));
-      }
+      resolveOpenExtent(fileOffset, extent).stream()
+          .filter(part -> offset < part.getEndOffset())
+          .forEach(extents::add);
       fileOffset += extent.getLength();
     }
     return extents.subList(0, Math.min(limit, extents.size()));
   }
 
-  /** Only an operator's acceptance of a loss shortens or drops a block that a snapshot contains. */
-  private BlockRecord requireOpenExtentBlock(SnapshotPath path, ExtentRecord extent)
-      throws ChainFsException {
+  /**
+   * Only an operator's acceptance of a loss shortens or drops a block that a snapshot contains. The
+   * lost range then has no replicas, so it fails its reads and fsck, and the rest stays readable.
+   */
+  private List<FileBlockIndex.Extent> resolveOpenExtent(long fileOffset, ExtentRecord extent) {
     BlockRecord block = tables.blocks.findBlock(extent.getBlockId());
     if (block == null) {
       block = tables.blocks.findBlock(BlockIds.getReplacementId(extent.getBlockId()));
     }
-    if (block == null || (block.getSealed() && block.getLength() < extent.getLength())) {
-      throw new ChainFsException(
-          ErrorCode.BLOCK_UNAVAILABLE,
-          "a lease recovery has given up bytes of blockId="
-              + extent.getBlockId()
-              + ", which snapshot '"
-              + requireNonNull(path.snapshot()).getName()
-              + "' contains up to length="
-              + extent.getLength());
+    List<FileBlockIndex.Extent> parts = new ArrayList<>();
+    long keptLength = 0;
+    if (block != null) {
+      keptLength =
+          block.getSealed() ? Math.min(block.getLength(), extent.getLength()) : extent.getLength();
+      parts.add(new FileBlockIndex.Extent(fileOffset, keptLength, block));
     }
-    return block;
+    if (keptLength < extent.getLength()) {
+      BlockRecord lost =
+          BlockRecord.newBuilder()
+              .setBlockId(extent.getBlockId())
+              .setSealed(true)
+              .setStamp(1)
+              .build();
+      parts.add(
+          new FileBlockIndex.Extent(
+              fileOffset + keptLength, extent.getLength() - keptLength, lost));
+    }
+    return parts;
   }
 
   /** Returns the usage of a file, or of a directory with itself included in the count. */

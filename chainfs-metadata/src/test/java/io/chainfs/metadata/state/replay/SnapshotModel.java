@@ -32,7 +32,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Supplier;
-import java.util.stream.Collectors;
 
 /**
  * The reference model of snapshots: a full copy of the live tree, taken before each creation. Every
@@ -93,15 +92,6 @@ public final class SnapshotModel {
       assertThat(actual).as(path).isEqualTo(snapshot.getValue());
     }
     return fileIds.size();
-  }
-
-  /** Returns the blocks of all snapshots. */
-  public Set<Long> listBlockIds() {
-    return copies.values().stream()
-        .flatMap(copy -> copy.values().stream())
-        .flatMap(entry -> entry.extents().stream())
-        .map(Extent::blockId)
-        .collect(Collectors.toSet());
   }
 
   /** Requires that every snapshot is deleted and reclaimed. */
