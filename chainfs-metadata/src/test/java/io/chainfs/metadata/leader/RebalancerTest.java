@@ -4,6 +4,7 @@ import static io.chainfs.metadata.leader.LeaderFixture.BLOCK_SIZE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.chainfs.metadata.leader.runtime.LeaderEvent;
+import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -37,6 +38,19 @@ class RebalancerTest {
     cluster.runForSeconds(120);
     assertThat(cluster.getEventCount(LeaderEvent.REPLICA_MOVED)).isEqualTo(movedCount);
     cluster.assertFilesReplicated(30);
+  }
+
+  @Test
+  void movesToATargetBelowTheHealthyRateFinish() {
+    cluster.addNodes(3, node -> node.capacityBytes = CAPACITY_BYTES);
+    cluster.writeClosedFiles(30);
+    FakeStorageNode added = addNode("", 0);
+    // 42 kB/s.
+    added.copyDuration = Duration.ofSeconds(200);
+    cluster.runForSeconds(900);
+
+    assertThat(cluster.getEventCount(LeaderEvent.REPLICA_MOVED)).isPositive();
+    assertThat(added.replicas).isNotEmpty();
   }
 
   @Test

@@ -14,7 +14,9 @@ import io.chainfs.metadata.leader.runtime.LeaderEvent;
 import io.chainfs.metadata.leader.runtime.LeaderSettings;
 import io.chainfs.metadata.message.BlockRecord;
 import io.chainfs.metadata.state.replica.ReplicaIndex.IndexedReplica;
+import io.chainfs.protocol.ChainFsException;
 import io.chainfs.protocol.Limits;
+import io.chainfs.protocol.message.ErrorCode;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -52,6 +54,9 @@ final class Rebalancer {
 
   /** By storage ID, the time until which a node without a movable replica is no source. */
   private final Map<Long, Long> skipEndMillis = new HashMap<>();
+
+  /** By the target's storage ID, the moves that were too slow since the last balanced round. */
+  private final Map<Long, Integer> abandonedCopyCounts = new HashMap<>();
 
   /** The rate from which the throttles were computed. */
   private long bytesPerSecond;
@@ -91,6 +96,9 @@ final class Rebalancer {
     skipEndMillis.values().removeIf(endMillis -> endMillis <= runtime.getTimeMillis());
     List<NodeStatus> sources =
         candidates.stream().filter(source -> isImbalanced(source, candidates.get(0))).toList();
+    if (sources.isEmpty() && unreportedBytes.isEmpty() && throttleEndMillis.isEmpty()) {
+      abandonedCopyCounts.clear();
+    }
     // Every other source gets its turn first, however many have no movable replica.
     long skipMillis = INTERVAL.toMillis() * (2 + sources.size() / MAX_SOURCES_PER_ROUND);
     sources.stream()
@@ -193,6 +201,7 @@ final class Rebalancer {
           node.getStorageId(), startMillis + 1000 * block.getLength() / bytesPerSecond);
     }
     transferUnreportedBytes(source, target, block.getLength());
+    int abandonedCopyCount = abandonedCopyCounts.getOrDefault(target.getStorageId(), 0);
     Duration reportDelay = Duration.ofMillis(2L * nodes.getIdleHeartbeatMillis());
     runtime.runAfter(
         copier
@@ -201,7 +210,15 @@ final class Rebalancer {
                 copier.listSources(assessment),
                 target,
                 List.of(source.getStorageId()),
-                /* abandonedCopyCount= */ 0)
+                abandonedCopyCount)
+            .whenComplete(
+                (copied, error) -> {
+                  if (error != null
+                      && ChainFsException.from(error).getCode() == ErrorCode.TIMEOUT) {
+                    abandonedCopyCounts.merge(
+                        target.getStorageId(), abandonedCopyCount + 1, Math::max);
+                  }
+                })
             .thenRun(() -> runtime.countEvent(LeaderEvent.REPLICA_MOVED)),
         () ->
             runtime.schedule(
