@@ -306,28 +306,31 @@ class ChainChangeScenarioTest extends Scenario {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {30, 150, 450})
-  void briefPauseOfAMemberCopiesNoLargeBlock(int pauseMillis) {
-    ScenarioFile log = new ScenarioFile(cluster, "large", 1 << 20, 1 << 20);
-    for (int index = 0; index < 15; index++) {
+  @CsvSource({"0,15", "1,15", "2,15", "0,50", "1,50", "2,50"})
+  void memberThatFreezesBeforeTheStandbyIsReadyDelaysNoFlushBy80Milliseconds(
+      int memberIndex, int flushCount) {
+    ScenarioFile log = new ScenarioFile(cluster, "large", 2 << 20, 2 << 20);
+    for (int index = 0; index < flushCount; index++) {
       log.writeAndFlush(FLUSHED_BYTES);
     }
-    StorageHost member = log.locateChain().get(1);
-    member.pause();
-    simulation.schedule(Duration.ofMillis(pauseMillis), member::resume);
-    simulation.runUntil(log.startFlush(50)::isDone, Duration.ofMillis(pauseMillis + 20L));
+    simulation.runFor(Duration.ofMillis(100));
+    List<StorageHost> members = log.locateChain();
+    members.get(memberIndex).pause();
 
-    assertThat(copy).isNotDone();
-    simulation.runFor(Duration.ofSeconds(5));
-    assertThat(log.getMetrics().recoveryCount()).isZero();
+    simulation.runUntil(log.startFlush(50)::isDone, Duration.ofMillis(80));
+
+    assertThat(copy).isDone();
+    members.forEach(StorageHost::crash);
+    assertThat(log.verifyContent()).isEqualTo(flushCount * FLUSHED_BYTES + 50);
   }
 
   @Test
   void twoFrozenMembersDoNotCostTheHealthyHead() {
     chain.subList(1, 3).forEach(StorageHost::pause);
 
-    simulation.runUntil(file.startFlush(50)::isDone, Duration.ofSeconds(2));
+    simulation.runUntil(file.startFlush(50)::isDone, Duration.ofMillis(80));
 
+    assertThat(recoveries).singleElement().matches(recovery -> recovery.attemptCount() == 1);
     assertThat(file.locateChain())
         .contains(chain.get(0))
         .doesNotContain(chain.get(1), chain.get(2));

@@ -165,7 +165,7 @@ class PromotionScenarioTest extends Scenario {
   void twoFrozenMembersDoNotCostTheHealthyHead() {
     chain.subList(1, 3).forEach(StorageHost::pause);
 
-    simulation.runUntil(log.startFlush(50)::isDone, Duration.ofMillis(700));
+    simulation.runUntil(log.startFlush(50)::isDone, Duration.ofMillis(80));
 
     assertThat(log.locateChain()).contains(chain.get(0));
     assertThat(recoveries).singleElement().matches(recovery -> recovery.attemptCount() == 1);

@@ -247,19 +247,9 @@ class StandbyScenarioTest extends Scenario {
     standby.crash();
     chain.get(1).pause();
 
-    assertThat(flushRepeatedly(logs, Duration.ofMillis(100))).isLessThan(Duration.ofSeconds(1));
+    assertThat(flushRepeatedly(logs, Duration.ofMillis(100))).isLessThan(MAX_STALL);
     assertThat(log.locateChain()).doesNotContain(standby, chain.get(1));
     log.closeAndVerify();
-  }
-
-  @Test
-  void pauseWithoutAReadyStandbyCopiesNothing() {
-    standby.pause();
-    chain.get(1).pause();
-    simulation.schedule(Duration.ofMillis(300), chain.get(1)::resume);
-    flushRepeatedly(logs, Duration.ofSeconds(1));
-
-    assertThat(log.locateChain()).isEqualTo(chain);
   }
 
   @Test

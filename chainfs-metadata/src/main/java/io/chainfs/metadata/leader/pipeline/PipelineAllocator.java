@@ -19,10 +19,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Decides whether a writer gets the pipeline that it asks for. A change is <em>cheap</em> if it
- * copies little: the block is short, or its ready standby is the only new member.
- */
+/** Decides whether a writer gets the pipeline that it asks for. */
 public final class PipelineAllocator {
 
   private final LeaderRuntime runtime;
@@ -58,7 +55,7 @@ public final class PipelineAllocator {
     if (readyStandby != null) {
       peers.add(readyStandby);
     }
-    return suspicions.checkRequest(request, peers, readyStandby != null || isShort(request));
+    return suspicions.checkRequest(request, peers, estimateCost(block, request));
   }
 
   /** Returns no node if the leader declines the request. */
@@ -77,9 +74,7 @@ public final class PipelineAllocator {
     List<Node> chain =
         planner.choosePipeline(
             block, blockSize, ready ? clearSuspicion(request, standby) : request, standby);
-    if (request.hasEarly()
-        && !SuspicionCheck.justifiesCopy(request.getEarly())
-        && !isCheap(block, request, chain)) {
+    if (request.hasEarly() && !justifiesChange(block, request, chain)) {
       runtime.countEvent(LeaderEvent.SUSPICION_DECLINED);
       return List.of();
     }
@@ -89,15 +84,19 @@ public final class PipelineAllocator {
     return chain;
   }
 
-  private boolean isCheap(BlockRecord block, AllocatePipelineRequest request, List<Node> chain) {
-    Node readyStandby = findReadyStandby(block);
-    List<Node> holders = Blocks.getValidReplicas(block).stream().map(registry::getNode).toList();
-    return isShort(request)
-        || chain.stream().allMatch(node -> holders.contains(node) || node.equals(readyStandby));
+  /** A wait for a disk names no silent node, and justifies no copy of a block. */
+  private boolean justifiesChange(
+      BlockRecord block, AllocatePipelineRequest request, List<Node> chain) {
+    List<Long> silentIds = request.getEarly().getStorageIdsList();
+    long silenceMicros = silentIds.isEmpty() ? 0 : request.getEarly().getWaitMicros();
+    return silenceMicros >= estimateCost(block, request).estimateForChain(chain, silentIds) / 1000;
   }
 
-  private static boolean isShort(AllocatePipelineRequest request) {
-    return request.getAckedLength() <= Limits.MAX_CHEAP_COPY_BYTES;
+  private ChangeCost estimateCost(BlockRecord block, AllocatePipelineRequest request) {
+    return new ChangeCost(
+        request.getAckedLength(),
+        Blocks.getValidReplicas(block).stream().map(registry::getNode).toList(),
+        findReadyStandby(block));
   }
 
   private @Nullable Node findReadyStandby(BlockRecord block) {

@@ -17,6 +17,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Confirms a writer's early suspicion with probes. A stopped node stays silent while its peers
@@ -28,9 +29,6 @@ public final class SuspicionCheck {
 
   /** A suspect must be silent for this many times as long as its peers took to answer. */
   private static final int PEER_FACTOR = 4;
-
-  /** Justifies a copy. It is above the pauses of a healthy node, and below the final timeout. */
-  private static final long LONG_SILENCE_NANOS = Duration.ofMillis(500).toNanos();
 
   /** Cold nodes on saturated cores were silent for up to this many mean waits for their loops. */
   private static final int LOOP_DELAY_FACTOR = 100;
@@ -46,12 +44,14 @@ public final class SuspicionCheck {
     final CompletableFuture<Optional<AllocatePipelineRequest>> result = new CompletableFuture<>();
     final Map<Long, Probe> probesByStorageId = new LinkedHashMap<>();
     final AllocatePipelineRequest request;
-    final boolean cheap;
+
+    /** Null after the final timeout, which needs the longest silence. */
+    final @Nullable ChangeCost cost;
 
     /** A change takes several syncs, so it cannot shorten a pause below the peers' fastest one. */
     final long syncNanos;
 
-    Check(AllocatePipelineRequest request, List<Node> peers, boolean cheap) {
+    Check(AllocatePipelineRequest request, List<Node> peers, @Nullable ChangeCost cost) {
       syncNanos =
           1000
               * peers.stream()
@@ -59,7 +59,7 @@ public final class SuspicionCheck {
                   .min()
                   .orElse(0);
       this.request = request;
-      this.cheap = cheap;
+      this.cost = cost;
     }
 
     void evaluateProbes() {
@@ -74,7 +74,7 @@ public final class SuspicionCheck {
       }
       long silenceNanos =
           silentIds.stream().mapToLong(id -> getProbe(id).getSilenceNanos()).min().orElseThrow();
-      long requiredNanos = computeTimeoutNanos(silentIds.size());
+      long requiredNanos = computeTimeoutNanos(silentIds);
       long timeoutNanos = Math.min(Probe.TIMEOUT_NANOS, requiredNanos);
       if (silenceNanos < timeoutNanos) {
         runtime.schedule(Duration.ofNanos(timeoutNanos - silenceNanos), this::evaluateProbes);
@@ -86,21 +86,24 @@ public final class SuspicionCheck {
       }
     }
 
-    /** A second silent node makes the change a copy, and may be a sign of overload. */
-    private long computeTimeoutNanos(int silentCount) {
+    private long computeTimeoutNanos(List<Long> silentIds) {
       long peerNanos =
           probesByStorageId.values().stream()
               .mapToLong(Probe::getResponseNanos)
               .max()
               .orElseThrow();
-      long minNanos =
-          cheap && silentCount == 1
-              ? Math.min(
-                  LONG_SILENCE_NANOS,
-                  Math.max(
-                      Math.max(syncNanos, getWaitNanos(request) / WAIT_PER_PROBE_TIMEOUT),
-                      PEER_FACTOR * probes.getTypicalPeakNanos()))
-              : LONG_SILENCE_NANOS;
+      long minNanos = ChangeCost.MAX_NANOS;
+      if (cost != null && silentIds.size() < Limits.REPLICA_COUNT) {
+        long noiseNanos =
+            Math.max(
+                Math.max(syncNanos, getWaitNanos(request) / WAIT_PER_PROBE_TIMEOUT),
+                PEER_FACTOR * probes.getTypicalPeakNanos());
+        long copyNanos =
+            cost.estimateForSuspects(
+                replaceSuspects(request, silentIds, 0).getSuspectStorageIdsList(), silentIds);
+        // A second silent node may be a sign of overload.
+        minNanos = Math.min(minNanos, Math.max(silentIds.size() * noiseNanos, copyNanos));
+      }
       return Math.max(Math.max(floorNanos, minNanos), PEER_FACTOR * peerNanos);
     }
 
@@ -124,19 +127,13 @@ public final class SuspicionCheck {
     probes = new SharedProbes(runtime, registry, liveness);
   }
 
-  /** Takes the suspicion of a request that {@link #checkRequest} has returned. */
-  static boolean justifiesCopy(EarlySuspicion finding) {
-    return finding.getStorageIdsCount() > 0 && finding.getWaitMicros() >= LONG_SILENCE_NANOS / 1000;
-  }
-
   /**
    * Returns the request with the silent nodes and their silence, or nothing if its suspects answer.
    *
    * @param peers the members and the ready standby
-   * @param cheap whether the replacement of one member copies little
    */
   CompletableFuture<Optional<AllocatePipelineRequest>> checkRequest(
-      AllocatePipelineRequest request, List<Node> peers, boolean cheap) {
+      AllocatePipelineRequest request, List<Node> peers, @Nullable ChangeCost cost) {
     if (request.hasFinalSilence()) {
       EarlySuspicion silence = request.getFinalSilence();
       return silence.getWaitMicros() >= computeOverloadSilenceNanos(request.getBulk()) / 1000
@@ -144,13 +141,13 @@ public final class SuspicionCheck {
           : checkRequest(
               request.toBuilder().clearFinalSilence().setEarly(silence).build(),
               peers,
-              /* cheap= */ false);
+              /* cost= */ null);
     }
     if (request.getEarly().getStorageIdsCount() == 0) {
       return CompletableFuture.completedFuture(
           getWaitNanos(request) < floorNanos ? declineRequest() : Optional.of(request));
     }
-    Check check = new Check(request, peers, cheap);
+    Check check = new Check(request, peers, cost);
     Stream.concat(
             request.getEarly().getStorageIdsList().stream()
                 .limit(Limits.REPLICA_COUNT)
