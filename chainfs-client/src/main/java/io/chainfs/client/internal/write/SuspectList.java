@@ -103,6 +103,8 @@ final class SuspectList {
         storageIds.add(upstreamId);
       }
       if (!upstreamAtFault || !suspect.silent()) {
+        // The leader takes the last suspect for the cause of this request.
+        storageIds.remove(suspect.storageId());
         storageIds.add(suspect.storageId());
       }
     }

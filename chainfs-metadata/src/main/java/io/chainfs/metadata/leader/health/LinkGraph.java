@@ -59,6 +59,11 @@ public final class LinkGraph {
     return link == null || !(link.hasFailed() || link.slow);
   }
 
+  public static boolean hasFailed(Node node, Node peer) {
+    Link link = node.links.get(peer);
+    return link != null && link.hasFailed();
+  }
+
   /** Ignores the links of degraded nodes, which say nothing about {@code peer}. */
   public static boolean reachesHealthyNodes(Node peer, List<Node> nodes) {
     return nodes.stream().allMatch(node -> node.isDegraded() || isUsable(node, peer));
@@ -104,10 +109,13 @@ public final class LinkGraph {
 
   /** Returns whether there is a partition, and one side of it can hold a chain with both nodes. */
   public boolean isConnected(Node node, Node peer) {
+    return partitioned && sharesSide(node, peer) && isUsable(node, peer);
+  }
+
+  /** Returns false if a partition separates the nodes, or leaves them too few peers for a chain. */
+  public boolean sharesSide(Node node, Node peer) {
     Set<Node> component = components.getOrDefault(node, Set.of());
-    return component.size() >= Limits.REPLICA_COUNT
-        && component.contains(peer)
-        && isUsable(node, peer);
+    return !partitioned || (component.size() >= Limits.REPLICA_COUNT && component.contains(peer));
   }
 
   private Link getOrAddLink(Node node, Node peer) {

@@ -14,6 +14,7 @@ import io.chainfs.protocol.Limits;
 import io.chainfs.protocol.message.AllocatePipelineRequest;
 import io.chainfs.protocol.message.StandbyState;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -21,6 +22,11 @@ import org.jspecify.annotations.Nullable;
 
 /** Decides whether a writer gets the pipeline that it asks for. */
 public final class PipelineAllocator {
+  /**
+   * A node's chains share a few spares. Longer copies to those would queue for longer than a new
+   * connection takes, so they spread over all nodes.
+   */
+  private static final long MAX_SPARE_COPY_BYTES = 8 << 20;
 
   private final LeaderRuntime runtime;
   private final NodeRegistry registry;
@@ -44,7 +50,7 @@ public final class PipelineAllocator {
   /** Returns the request with the suspects that probes confirm, or nothing if they refute them. */
   public CompletableFuture<Optional<AllocatePipelineRequest>> checkSuspicion(
       BlockRecord block, AllocatePipelineRequest request) {
-    Node readyStandby = findReadyStandby(block);
+    Node readyStandby = standbys.findCaughtUpNode(block);
     List<Node> peers = new ArrayList<>();
     block.getReplicasList().stream()
         .filter(
@@ -65,15 +71,32 @@ public final class PipelineAllocator {
     if (block == null) {
       return planner.choosePipeline(null, blockSize, request, null);
     }
-    if (request.getPlanned() && standbys.isCopying(block) && hasHealthyMembers(block)) {
-      return List.of();
-    }
+    // The chain of a planned move works, so it stays until the change copies no block.
+    boolean deferrable =
+        request.getPlanned()
+            && !request.getBulk()
+            && request.getAckedLength() > Limits.MAX_CHEAP_COPY_BYTES
+            && hasRunningMembers(block);
     Node standby =
         Standbys.hasFailedPromotion(block, request) ? null : standbys.findPromotableNode(block);
-    boolean ready = standby != null && findReadyStandby(block) != null;
-    List<Node> chain =
-        planner.choosePipeline(
-            block, blockSize, ready ? clearSuspicion(request, standby) : request, standby);
+    boolean ready = standby != null && standbys.findCaughtUpNode(block) != null;
+    if (deferrable && !isReadyForMove(block, standby) && standbys.deferMove(block)) {
+      return List.of();
+    }
+    AllocatePipelineRequest.Builder planned =
+        (ready ? clearSuspicion(request, standby) : request).toBuilder();
+    if (deferrable && ready) {
+      keepOneLeavingMember(block, planned);
+    }
+    if (request.getAckedLength() > MAX_SPARE_COPY_BYTES) {
+      planned.clearSpareStorageIds();
+    }
+    List<Node> chain = planner.choosePipeline(block, blockSize, planned.build(), standby);
+    if (deferrable
+        && estimateCost(block, request).estimateForChain(chain, List.of()) > 0
+        && standbys.deferMove(block)) {
+      return List.of();
+    }
     if (request.hasEarly() && !justifiesChange(block, request, chain)) {
       runtime.countEvent(LeaderEvent.SUSPICION_DECLINED);
       return List.of();
@@ -94,21 +117,40 @@ public final class PipelineAllocator {
 
   private ChangeCost estimateCost(BlockRecord block, AllocatePipelineRequest request) {
     return new ChangeCost(
-        request.getAckedLength(),
-        Blocks.getValidReplicas(block).stream().map(registry::getNode).toList(),
-        findReadyStandby(block));
+        request.getAckedLength(), listHolders(block), standbys.findCaughtUpNode(block));
   }
 
-  private @Nullable Node findReadyStandby(BlockRecord block) {
-    return standbys.getState(block) == StandbyState.STANDBY_READY ? standbys.findNode(block) : null;
+  private boolean isReadyForMove(BlockRecord block, @Nullable Node standby) {
+    return standby != null
+        && !standby.isSlow()
+        && standbys.getState(block) == StandbyState.STANDBY_READY;
   }
 
-  private boolean hasHealthyMembers(BlockRecord block) {
-    return Blocks.getValidReplicas(block).stream()
-            .map(registry::getNode)
-            .filter(node -> !node.isDegraded())
+  private boolean hasRunningMembers(BlockRecord block) {
+    return listHolders(block).stream()
+            .filter(node -> node.isResponsive() && !node.hasHungDisk())
             .count()
         == Limits.REPLICA_COUNT;
+  }
+
+  private List<Node> listHolders(BlockRecord block) {
+    return Blocks.getValidReplicas(block).stream().map(registry::getNode).toList();
+  }
+
+  /** The standby replaces one member, preferably one that will stop. Others ask again later. */
+  private void keepOneLeavingMember(BlockRecord block, AllocatePipelineRequest.Builder request) {
+    List<Long> suspectIds = List.copyOf(request.getSuspectStorageIdsList());
+    List<Long> stayingIds =
+        listHolders(block).stream()
+            .filter(node -> suspectIds.contains(node.getStorageId()))
+            .sorted(Comparator.comparing(node -> !node.isDraining()))
+            .skip(1)
+            .map(Node::getStorageId)
+            .toList();
+    request
+        .clearSuspectStorageIds()
+        .addAllSuspectStorageIds(
+            suspectIds.stream().filter(id -> !stayingIds.contains(id)).toList());
   }
 
   /**

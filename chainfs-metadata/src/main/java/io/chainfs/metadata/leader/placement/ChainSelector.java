@@ -48,6 +48,10 @@ final class ChainSelector {
   /** Keeps as many survivors as a chain can have whose members all reach each other. */
   List<Node> chooseChain(Constraints constraints, Preference preference) throws ChainFsException {
     List<Node> holders = constraints.holders();
+    List<Node> promotion = choosePromotion(constraints, preference.standby());
+    if (promotion.size() == Limits.REPLICA_COUNT) {
+      return promotion;
+    }
     for (BiPredicate<Node, Node> linkTest : graph.listLinkTests()) {
       if (holders.isEmpty()) {
         List<Node> chain = chooseBestProposal(constraints, linkTest, preference.bulk());
@@ -69,6 +73,23 @@ final class ChainSelector {
       }
     }
     return fallback.chooseChain(constraints, /* forWriter= */ true);
+  }
+
+  /**
+   * Returns a complete chain if two survivors and the standby can form one. It may have a slow
+   * link, which costs less than a copy of the block, and which another order often avoids.
+   */
+  private List<Node> choosePromotion(Constraints constraints, @Nullable Node standby) {
+    List<Node> chain = constraints.listSurvivors();
+    if (standby == null
+        || chain.size() != Limits.REPLICA_COUNT - 1
+        || !constraints.isUnsuspected(standby)) {
+      return List.of();
+    }
+    replacements.addStandby(chain, standby, constraints::isPreferred);
+    BiPredicate<Node, Node> linkTest =
+        (node, peer) -> !LinkGraph.hasFailed(node, peer) && graph.sharesSide(node, peer);
+    return chain.stream().allMatch(node -> reachesAll(node, chain, linkTest)) ? chain : List.of();
   }
 
   /**

@@ -23,6 +23,7 @@ import io.chainfs.protocol.message.ReplicaLocation;
 import io.chainfs.protocol.message.StandbyState;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -43,6 +44,11 @@ public final class StandbyManager implements NodeRegistry.Listener {
   private static final long RECHECK_MILLIS = 1000;
   private static final long MAX_BACKOFF_MILLIS = 30_000;
   private static final Duration FOLLOW_WAIT = Duration.ofSeconds(1);
+
+  /** How long a planned move waits for a standby that follows, and for one to be assigned. */
+  private static final long MAX_MOVE_WAIT_MILLIS = 120_000;
+
+  private static final long MAX_ASSIGNMENT_WAIT_MILLIS = 15_000;
 
   /** A node with this many unready standbys gets no further one. */
   private static final int MAX_COPIES_PER_NODE = 2;
@@ -76,15 +82,30 @@ public final class StandbyManager implements NodeRegistry.Listener {
         runtime.getView().getOpenFiles().values().stream()
             .flatMap(file -> file.getBlockIdsList().stream())
             .toList();
-    runtime.runAfter(runtime.loadBlocks(blockIds), () -> blockIds.forEach(this::trackBlock));
+    runtime.runAfter(runtime.loadBlocks(blockIds), () -> blockIds.forEach(this::inheritBlock));
     runtime.schedulePeriodic(JobRuntime.TICK_INTERVAL, this::checkBlocks);
   }
 
   /** Takes a block whose pipeline may have been committed. */
   public void trackBlock(long blockId) {
-    blocksById
-        .computeIfAbsent(blockId, unused -> new TrackedBlock(blockId, runtime.getTimeMillis()))
-        .resetProgress();
+    TrackedBlock tracked =
+        blocksById.computeIfAbsent(
+            blockId, unused -> new TrackedBlock(blockId, runtime.getTimeMillis()));
+    tracked.resetProgress();
+    tracked.finishMove();
+  }
+
+  private void inheritBlock(long blockId) {
+    if (blocksById.containsKey(blockId)) {
+      return;
+    }
+    trackBlock(blockId);
+    BlockRecord block = runtime.getView().getBlock(blockId);
+    ReplicaRecord standby = block == null ? null : Standbys.findStandby(block);
+    if (standby != null) {
+      requireNonNull(blocksById.get(blockId))
+          .inheritStandby(standby.getReplicaId(), registry.getNode(standby));
+    }
   }
 
   public void forgetBlock(long blockId) {
@@ -97,13 +118,16 @@ public final class StandbyManager implements NodeRegistry.Listener {
     return standby == null ? null : registry.getNode(standby);
   }
 
-  /** Like {@link #findNode}, unless the node is unhealthy, or has said that it copies nothing. */
+  /**
+   * Like {@link #findNode}, unless the node is failing or leaving, or has said that it copies
+   * nothing.
+   */
   public @Nullable Node findPromotableNode(BlockRecord block) {
     Node node = findNode(block);
     TrackedBlock tracked = blocksById.get(block.getBlockId());
     boolean stopped =
         block.hasStandby() && tracked != null && (tracked.isBulk() || tracked.isRefused());
-    return node == null || stopped || node.isDegraded() || node.isLeaving() ? null : node;
+    return node == null || stopped || !TrackedBlock.canJoinChain(node) ? null : node;
   }
 
   public StandbyState getState(BlockRecord block) {
@@ -120,10 +144,31 @@ public final class StandbyManager implements NodeRegistry.Listener {
         : StandbyState.STANDBY_NOT_READY;
   }
 
-  /** Returns whether the standby's node is catching up. */
-  public boolean isCopying(BlockRecord block) {
+  /** Like {@link #findNode}, if the standby is ready, or probably is after an election. */
+  public @Nullable Node findCaughtUpNode(BlockRecord block) {
     TrackedBlock tracked = blocksById.get(block.getBlockId());
-    return getState(block) == StandbyState.STANDBY_NOT_READY && requireNonNull(tracked).isCopying();
+    ReplicaRecord standby = Standbys.findStandby(block);
+    return tracked != null
+            && standby != null
+            && standby.getReplicaId() == tracked.replicaId
+            && tracked.isPresumedReady()
+        ? tracked.node
+        : null;
+  }
+
+  /**
+   * Takes a planned move that would copy the block, and replaces a standby that cannot serve it.
+   * Returns whether the move should wait for the standby.
+   */
+  public boolean deferMove(BlockRecord block) {
+    TrackedBlock tracked = blocksById.get(block.getBlockId());
+    if (tracked == null || !allowsStandbys() || tracked.isBulk()) {
+      return false;
+    }
+    return tracked.recordMoveRequest(runtime.getTimeMillis())
+        < (tracked.isReady() || tracked.isCopying()
+            ? MAX_MOVE_WAIT_MILLIS
+            : MAX_ASSIGNMENT_WAIT_MILLIS);
   }
 
   public long countUnreadyBlocks() {
@@ -168,6 +213,7 @@ public final class StandbyManager implements NodeRegistry.Listener {
         dueBlocks.add(tracked);
       }
     }
+    dueBlocks.sort(Comparator.comparing(tracked -> !tracked.isMovePending(nowMillis)));
     dueBlocks.forEach(this::checkBlock);
   }
 

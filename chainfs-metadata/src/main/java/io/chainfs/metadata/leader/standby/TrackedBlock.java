@@ -14,6 +14,8 @@ final class TrackedBlock {
   private enum Progress {
     /** The node has not answered under the current stamp, or has since reported a lag. */
     UNKNOWN,
+    /** The standby is from an earlier leader, and the node has not answered this one yet. */
+    INHERITED,
     COPYING,
     /** The copy has not grown for a while, or the latest call had no response. */
     STALLED,
@@ -27,6 +29,12 @@ final class TrackedBlock {
 
   /** A node that returns from a restart or an exclusion within this time needs no copy. */
   private static final long RETURN_TIMEOUT_MILLIS = 30_000;
+
+  /** A slow node that keeps up is of use in a failure, whereas its successor is not at first. */
+  private static final long SLOW_TIMEOUT_MILLIS = 120_000;
+
+  /** A writer repeats its request for a planned move within this time. */
+  private static final long MOVE_RETENTION_MILLIS = 5000;
 
   private static final long STALL_TIMEOUT_MILLIS = 10_000;
 
@@ -58,6 +66,10 @@ final class TrackedBlock {
   private long growthMillis;
   private long unusableSinceMillis = USABLE;
 
+  // The first and the latest request for a planned move that waits for the standby.
+  private long moveStartMillis;
+  private long moveEndMillis = Long.MIN_VALUE;
+
   /** Grows with each standby in a row that is replaced before it was ready. */
   private long backoffMillis;
 
@@ -76,6 +88,29 @@ final class TrackedBlock {
     }
   }
 
+  void inheritStandby(long inheritedReplicaId, Node holder) {
+    setStandby(inheritedReplicaId, holder);
+    progress = Progress.INHERITED;
+  }
+
+  /** Returns how long the move has waited. */
+  long recordMoveRequest(long nowMillis) {
+    if (!isMovePending(nowMillis)) {
+      moveStartMillis = nowMillis;
+      dueMillis = 0;
+    }
+    moveEndMillis = nowMillis + MOVE_RETENTION_MILLIS;
+    return nowMillis - moveStartMillis;
+  }
+
+  void finishMove() {
+    moveEndMillis = Long.MIN_VALUE;
+  }
+
+  boolean isMovePending(long nowMillis) {
+    return nowMillis < moveEndMillis;
+  }
+
   /** Has no effect if the standby is on another node. */
   void recordLag(Node reporter) {
     if (reporter.equals(node)) {
@@ -92,8 +127,16 @@ final class TrackedBlock {
     return progress == Progress.READY && isNodeUsable();
   }
 
+  /** Most standbys are ready at an election, and a stalled writer cannot wait for their answers. */
+  boolean isPresumedReady() {
+    return isReady() || (progress == Progress.INHERITED && isNodeUsable());
+  }
+
   boolean isCopying() {
-    return (progress == Progress.UNKNOWN || progress == Progress.COPYING) && isNodeUsable();
+    return (progress == Progress.UNKNOWN
+            || progress == Progress.INHERITED
+            || progress == Progress.COPYING)
+        && isNodeUsable();
   }
 
   boolean isCatchingUp() {
@@ -119,10 +162,8 @@ final class TrackedBlock {
    */
   boolean isOverdue(List<Node> members, boolean promoted, long nowMillis) {
     Node holder = Objects.requireNonNull(node);
-    if (isNodeUsable()
-        && !isRefused()
-        && progress != Progress.STALLED
-        && LinkGraph.reachesHealthyNodes(holder, members)) {
+    boolean following = isNodeUsable() && !isRefused() && progress != Progress.STALLED;
+    if (following && !holder.isSlow() && LinkGraph.reachesHealthyNodes(holder, members)) {
       unusableSinceMillis = USABLE;
       return false;
     }
@@ -131,8 +172,13 @@ final class TrackedBlock {
       return holder.getUnreachableMillis() >= FAILURE_TIMEOUT_MILLIS;
     }
     boolean failed = holder.hasHungDisk() || (isRefused() && !promoted && !holder.isLeaving());
+    if (failed || isMovePending(nowMillis)) {
+      return nowMillis - unusableSinceMillis >= FAILURE_TIMEOUT_MILLIS;
+    }
+    boolean onlySlow =
+        isReady() && members.stream().noneMatch(member -> LinkGraph.hasFailed(member, holder));
     return nowMillis - unusableSinceMillis
-        >= (failed ? FAILURE_TIMEOUT_MILLIS : RETURN_TIMEOUT_MILLIS);
+        >= (onlySlow ? SLOW_TIMEOUT_MILLIS : RETURN_TIMEOUT_MILLIS);
   }
 
   /** Returns the ID under which the result is passed back. */
@@ -186,6 +232,11 @@ final class TrackedBlock {
   }
 
   private boolean isNodeUsable() {
-    return node != null && !node.isDegraded() && !node.isLeaving();
+    return node != null && canJoinChain(node);
+  }
+
+  /** A slow member costs each flush milliseconds, but a copy of the block stalls it for seconds. */
+  static boolean canJoinChain(Node node) {
+    return node.isResponsive() && !node.hasHungDisk() && !node.isLeaving();
   }
 }

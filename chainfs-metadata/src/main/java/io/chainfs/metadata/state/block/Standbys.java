@@ -27,12 +27,18 @@ public final class Standbys {
     return null;
   }
 
-  /** Returns whether the writer has opened a pipeline with the promoted standby, and blames it. */
+  /**
+   * Returns whether the writer has opened a pipeline with the promoted standby, and blames it. An
+   * earlier suspect is only remembered, as a demoted member is.
+   */
   public static boolean hasFailedPromotion(BlockRecord block, AllocatePipelineRequest request) {
     ReplicaRecord promoted = findPromoted(block);
     return promoted != null
         && !request.hasEarly()
-        && request.getSuspectStorageIdsList().contains(promoted.getStorageId());
+        && !request.getPlanned()
+        && request.getSuspectStorageIdsCount() > 0
+        && request.getSuspectStorageIds(request.getSuspectStorageIdsCount() - 1)
+            == promoted.getStorageId();
   }
 
   public static BlockRecord dropStandby(BlockRecord block) {
