@@ -1,6 +1,7 @@
 package io.chainfs.gateway.webhdfs;
 
 import io.chainfs.client.ChainFsClient;
+import io.chainfs.client.ChainFsSnapshots;
 import io.chainfs.client.FileStatus;
 import io.chainfs.client.LengthMode;
 import io.chainfs.client.error.PathExistsException;
@@ -105,6 +106,15 @@ record Mutations(Exchange exchange, ChainFsClient client, String path) {
 
   void concatFiles() throws IOException {
     client.concat(path, List.of(exchange.getParameter("sources").split(",", -1)));
+  }
+
+  void createSnapshot() throws IOException {
+    String name = exchange.findParameter("snapshotname").orElseGet(ChainFsSnapshots::generateName);
+    exchange.sendJson("Path", client.getSnapshots().create(path, name));
+  }
+
+  void deleteSnapshot() throws IOException {
+    client.getSnapshots().delete(path, exchange.getParameter("snapshotname"));
   }
 
   void truncateFile() throws IOException {

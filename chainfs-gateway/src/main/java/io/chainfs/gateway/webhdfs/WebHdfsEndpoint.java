@@ -145,6 +145,8 @@ public final class WebHdfsEndpoint {
       case "PUT SETREPLICATION" -> mutations.setReplication();
       case "POST CONCAT" -> mutations.concatFiles();
       case "POST TRUNCATE" -> mutations.truncateFile();
+      case "PUT CREATESNAPSHOT" -> mutations.createSnapshot();
+      case "DELETE DELETESNAPSHOT" -> mutations.deleteSnapshot();
       case "DELETE DELETE" -> mutations.deletePath();
       default ->
           throw new UnsupportedOperationException(
