@@ -98,3 +98,13 @@ def test_asyncio_follower_loses_nothing_when_canceled(cluster, path):
 
     with LogWriter(cluster.urls, path) as writer:
         asyncio.run(follow_writer(writer))
+
+
+def test_reads_a_snapshot_of_an_open_log(cluster, path):
+    with LogWriter(cluster.urls, f"{path}/log") as writer:
+        writer.write(b"saved")
+        writer.flush()
+        cluster.run("snapshot", "create", path, "first")
+    cluster.run("rm", "--skip-trash", f"{path}/log")
+    with chainfs.follow(cluster.urls, f"{path}/.snapshot/first/log") as stream:
+        assert read_bytes(stream, 5) == b"saved"
