@@ -1,7 +1,5 @@
 package io.chainfs.metadata.leader.placement;
 
-import static java.util.Objects.requireNonNull;
-
 import io.chainfs.metadata.leader.node.NodeSet;
 import io.chainfs.metadata.leader.node.NodeView;
 import io.chainfs.protocol.Limits;
@@ -73,8 +71,9 @@ public final class NodeSelector<N extends NodeView> {
     if (first == null) {
       return null;
     }
-    N second = requireNonNull(findRandomNode(filter));
-    return estimateCost(first) <= estimateCost(second) ? first : second;
+    // A filter can depend on the time, as a node's responsiveness does.
+    N second = findRandomNode(filter);
+    return second == null || estimateCost(first) <= estimateCost(second) ? first : second;
   }
 
   /** Appends eligible nodes until the chain is complete or none is left. */
