@@ -57,6 +57,7 @@ One file for each design decision, and one in [bugs](bugs) for each class of bug
 - [Latency of small files](metadata-latency.md)
 - [Metadata layout](metadata-layout.md)
 - [The metadata of 10 PB](metadata-scale.md)
+- [The inventory of 400 nodes after an outage](inventory.md)
 - [One policy for each method and command](method-policy.md)
 - [Monitoring whose source can be down](monitoring.md)
 - [A live log never reads shorter](monotonic-length.md)

@@ -97,6 +97,62 @@ class InventoryTest {
   }
 
   @Test
+  void comparisonAfterARestartFindsEachDifferenceBetweenMatchingIndexPages() {
+    cluster.writeClosedFiles(9000);
+    cluster.runForSeconds(5);
+    List<Long> replicaIds = List.copyOf(node.replicas.keySet());
+    node.replicas.remove(replicaIds.get(2000));
+    node.updateReplica(replicaIds.get(3500), replica -> replica.setLength(BLOCK_SIZE - 1));
+    node.updateReplica(replicaIds.get(5000), replica -> replica.setDamaged(true));
+    node.updateReplica(replicaIds.get(6500), replica -> replica.setSealed(false));
+    // The next ID belongs to another node's replica.
+    node.storeReplica(replicaIds.get(8000) + 1, /* blockId= */ 1 << 30, 0, 1, true);
+
+    node.restart();
+    cluster.runForSeconds(3);
+
+    assertThat(cluster.getEventCount(LeaderEvent.INVENTORY_MISSING)).isEqualTo(1);
+    assertThat(cluster.getEventCount(LeaderEvent.INVENTORY_DAMAGED)).isEqualTo(2);
+    assertThat(cluster.getEventCount(LeaderEvent.INVENTORY_UNSEALED)).isEqualTo(1);
+    assertThat(cluster.getSummary().getQuarantinedReplicaCount()).isEqualTo(1);
+
+    node.replicas.remove(replicaIds.get(8000) + 1);
+    node.restart();
+    cluster.runForSeconds(3);
+
+    assertThat(cluster.getSummary().getQuarantinedReplicaCount()).isZero();
+  }
+
+  @Test
+  void indexPageDoesNotSkipAnInvalidReplicaThatHasReturned() {
+    cluster.writeClosedFiles(2500);
+    node.failCopies = true;
+    ReplicaReport replica = node.replicas.pollFirstEntry().getValue();
+    node.restart();
+    cluster.runForSeconds(3);
+    assertThat(cluster.getHolders("/0")).doesNotContain(node);
+
+    node.replicas.put(replica.getReplicaId(), replica);
+    node.restart();
+    cluster.runForSeconds(3);
+
+    assertThat(cluster.getEventCount(LeaderEvent.INVENTORY_RETURNED)).isEqualTo(1);
+  }
+
+  @Test
+  void matchingReplicasTakeOneListingPerIndexPage() {
+    cluster.writeClosedFiles(4100);
+    cluster.runForSeconds(5);
+    int listingCount = node.listingCount;
+
+    node.restart();
+    cluster.runForSeconds(1);
+
+    assertThat(cluster.getSummary().getUnverifiedNodeCount()).isZero();
+    assertThat(node.listingCount - listingCount).isEqualTo(4);
+  }
+
+  @Test
   void sealsReplicaWhoseFinalPacketWasLost() {
     cluster.runForSeconds(10);
     cluster.writeClosedFile("/file");

@@ -129,6 +129,7 @@ public final class ScaleBenchmark {
       case "delete/0" -> deleteLargeDirectory();
       case "kill/1" -> killNode(List.copyOf(nodes.values()).get(Integer.parseInt(fields[1])));
       case "register/1" -> registerNodes(Integer.parseInt(fields[1]));
+      case "inventory/0" -> compareInventories();
       case "wait/1" -> {
         Thread.sleep(Units.parseDuration(fields[1]).toMillis());
         yield "no load";
@@ -200,6 +201,12 @@ public final class ScaleBenchmark {
       callNodes(nodeCount, SimulatedNode::registerNewBoot);
     }
     return roundCount * nodeCount + " registrations";
+  }
+
+  private String compareInventories() throws InterruptedException {
+    callNodes(nodes.size(), SimulatedNode::registerNewBoot);
+    waitUntil(summary -> summary.getUnverifiedNodeCount() == 0);
+    return (long) dataset.getFileCount() * Dataset.REPLICAS_PER_FILE + " replicas";
   }
 
   private int countCopies() {

@@ -1,6 +1,7 @@
 package io.chainfs.metadata.state;
 
 import static io.chainfs.metadata.message.ReplicaState.REPLICA_INVALID;
+import static io.chainfs.metadata.message.ReplicaState.REPLICA_VALID;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.chainfs.metadata.kv.InMemoryKeyValueStore;
@@ -328,7 +329,12 @@ class StatePropertyTest {
                           .filter(replica -> replica.getStorageId() == storageId)
                           .map(
                               replica ->
-                                  new IndexedReplica(replica.getReplicaId(), block.getBlockId())))
+                                  new IndexedReplica(
+                                      replica.getReplicaId(),
+                                      block.getBlockId(),
+                                      block.getSealed() && replica.getState() == REPLICA_VALID
+                                          ? block.getLength()
+                                          : 0)))
               .toList();
       List<Long> deletedIds = fixture.listDeletions(storageId);
       assertThat(state.listReplicas(storageId, 0, Integer.MAX_VALUE))

@@ -34,9 +34,16 @@ import org.slf4j.LoggerFactory;
 /**
  * One paged comparison of a node's replicas with the replica index and the quarantine. Commits
  * continue meanwhile, so a listing is compared with the records from before it was requested.
+ *
+ * <p>An index page is one sequential read, and only skips replicas that match. A record page reads
+ * each replica's block, and finds the differences. See journal/inventory.md.
  */
 final class InventoryComparison {
-  static final int PAGE_SIZE = 250;
+  static final int RECORD_PAGE_SIZE = 250;
+  static final int INDEX_PAGE_SIZE = 2000;
+
+  /** Limits the index pages that a node with many differences wastes. */
+  private static final int RECORD_PAGES_PER_DIFFERENCE = 4;
 
   private static final Logger logger = LoggerFactory.getLogger(InventoryComparison.class);
 
@@ -60,12 +67,17 @@ final class InventoryComparison {
   /** Replica IDs up to this one have been compared. */
   private long cursor;
 
+  private final boolean urgent;
+  private int remainingRecordPageCount;
+
   InventoryComparison(
       JobRuntime runtime,
       NodeStatusTable nodes,
       NodeClient nodeClient,
       ReplicaUpdateSender updateSender,
-      NodeStatus node) {
+      NodeStatus node,
+      boolean urgent) {
+    this.urgent = urgent;
     this.runtime = runtime;
     this.nodes = nodes;
     this.nodeClient = nodeClient;
@@ -74,55 +86,95 @@ final class InventoryComparison {
     view = runtime.getView();
     bootId = node.getRecord().getBootId();
     lastReplicaId = view.getSummary().getLastReplicaId();
+    if (view.getReplicaCount(node.getStorageId()) < INDEX_PAGE_SIZE) {
+      remainingRecordPageCount = Integer.MAX_VALUE;
+    }
+  }
+
+  boolean isUrgent() {
+    return urgent;
+  }
+
+  /** Returns whether the next page reads only the index, and no block record. */
+  boolean isIndexPageNext() {
+    return remainingRecordPageCount == 0;
   }
 
   /** Completes with whether the comparison has finished. A page that fails can be repeated. */
   CompletableFuture<Boolean> compareNextPage() {
+    return isIndexPageNext() ? compareIndexPage() : compareRecordPage();
+  }
+
+  private CompletableFuture<Boolean> compareRecordPage() {
     return runtime
-        .loadBlocksOfNode(node.getStorageId(), cursor, PAGE_SIZE)
+        .loadBlocksOfNode(node.getStorageId(), cursor, RECORD_PAGE_SIZE)
         .thenCompose(loaded -> comparePage())
         .thenCompose(this::excludeDeletedReplicas)
         .thenCompose(
             page ->
                 recordDifferences(page.differences())
-                    .thenCompose(recorded -> finishPage(page.endId())));
+                    .thenCompose(
+                        recorded -> {
+                          remainingRecordPageCount--;
+                          return finishPage(page.endId());
+                        }));
   }
 
-  /**
-   * Like {@link #compareNextPage}, but reads no block record if the node has exactly the indexed
-   * replicas, sealed and undamaged.
-   */
-  CompletableFuture<Boolean> compareNextIndexPage() {
-    return listReplicas()
+  /** Skips the replicas before the first one for which a record page could find a difference. */
+  private CompletableFuture<Boolean> compareIndexPage() {
+    return listReplicas(INDEX_PAGE_SIZE)
         .thenCompose(
             listing -> {
-              List<IndexedReplica> sealedReplicas =
-                  listing.getReplicasList().stream()
-                      .filter(report -> report.getSealed() && !report.getDamaged())
-                      .map(report -> new IndexedReplica(report.getReplicaId(), report.getBlockId()))
-                      .toList();
-              if (!listing.getHasMore()
-                  || sealedReplicas.size() < PAGE_SIZE
-                  || !sealedReplicas.equals(
-                      view.listReplicas(node.getStorageId(), cursor, PAGE_SIZE))) {
-                return compareNextPage();
+              List<ReplicaReport> reports = listing.getReplicasList();
+              int matchCount = countMatches(reports);
+              if (matchCount < INDEX_PAGE_SIZE) {
+                remainingRecordPageCount = RECORD_PAGES_PER_DIFFERENCE;
               }
-              return finishPage(sealedReplicas.get(PAGE_SIZE - 1).replicaId());
+              return finishPage(
+                  matchCount == 0 ? cursor : reports.get(matchCount - 1).getReplicaId());
             });
   }
 
+  private int countMatches(List<ReplicaReport> reports) {
+    List<IndexedReplica> rows = view.listReplicas(node.getStorageId(), cursor, reports.size());
+    long firstQuarantinedId =
+        view.listQuarantine(node.getStorageId(), cursor, 1).stream()
+            .mapToLong(record -> record.getReplica().getReplicaId())
+            .findFirst()
+            .orElse(Long.MAX_VALUE);
+    int count = 0;
+    while (count < rows.size()
+        && rows.get(count).replicaId() < firstQuarantinedId
+        && matchesRow(reports.get(count), rows.get(count))) {
+      count++;
+    }
+    return count;
+  }
+
+  /** A row without a length does not show the replica's state, which an urgent comparison needs. */
+  private boolean matchesRow(ReplicaReport report, IndexedReplica row) {
+    return report.getSealed()
+        && !report.getDamaged()
+        && report.getReplicaId() == row.replicaId()
+        && report.getBlockId() == row.blockId()
+        && (row.sealedLength() == 0 ? !urgent : report.getLength() == row.sealedLength());
+  }
+
   private CompletableFuture<Page> comparePage() {
-    List<IndexedReplica> indexPage = view.listReplicas(node.getStorageId(), cursor, PAGE_SIZE);
+    List<IndexedReplica> indexPage =
+        view.listReplicas(node.getStorageId(), cursor, RECORD_PAGE_SIZE);
 
     NavigableMap<Long, BlockRecord> blocks = new TreeMap<>();
     indexPage.forEach(
         indexed ->
             blocks.put(indexed.replicaId(), requireNonNull(view.getBlock(indexed.blockId()))));
     NavigableMap<Long, ReplicaReport> quarantined = new TreeMap<>();
-    for (QuarantineRecord record : view.listQuarantine(node.getStorageId(), cursor, PAGE_SIZE)) {
+    for (QuarantineRecord record :
+        view.listQuarantine(node.getStorageId(), cursor, RECORD_PAGE_SIZE)) {
       quarantined.put(record.getReplica().getReplicaId(), record.getReplica());
     }
-    return listReplicas().thenApply(listing -> compareListing(listing, blocks, quarantined));
+    return listReplicas(RECORD_PAGE_SIZE)
+        .thenApply(listing -> compareListing(listing, blocks, quarantined));
   }
 
   /** Both maps are keyed by replica ID. */
@@ -196,7 +248,7 @@ final class InventoryComparison {
     }
     return updateSender
         .awaitQueuedDeletions(node.getStorageId())
-        .thenCompose(deleted -> listReplicas())
+        .thenCompose(deleted -> listReplicas(RECORD_PAGE_SIZE))
         .thenApply(
             listing -> {
               Set<Long> storedIds = indexReports(listing).keySet();
@@ -253,9 +305,9 @@ final class InventoryComparison {
         .thenApply(verified -> true);
   }
 
-  private CompletableFuture<ListReplicasResponse> listReplicas() {
+  private CompletableFuture<ListReplicasResponse> listReplicas(int limit) {
     return nodeClient.listReplicas(
-        node, ListReplicasRequest.newBuilder().setStartAfterReplicaId(cursor).setLimit(PAGE_SIZE));
+        node, ListReplicasRequest.newBuilder().setStartAfterReplicaId(cursor).setLimit(limit));
   }
 
   private boolean isReferenced(long replicaId) {
@@ -270,6 +322,6 @@ final class InventoryComparison {
 
   /** Returns the highest replica ID that a page of records covers. */
   private static long getEndId(NavigableMap<Long, ?> page) {
-    return page.size() < PAGE_SIZE ? Long.MAX_VALUE : page.lastKey();
+    return page.size() < RECORD_PAGE_SIZE ? Long.MAX_VALUE : page.lastKey();
   }
 }

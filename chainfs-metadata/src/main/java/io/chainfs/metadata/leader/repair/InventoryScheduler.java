@@ -33,13 +33,15 @@ final class InventoryScheduler implements NodeListener<NodeStatus> {
   private static final long COUNT_CHECK_INTERVAL_MILLIS = 15_000;
   private static final int MIN_PAGE_COST = 25;
 
-  /** An urgent comparison reads each block record, a periodic one only the replica index. */
-  private static final int URGENT_COST_FACTOR = 4;
+  /** An urgent comparison may read every block record, and a periodic one reads few. */
+  private static final int URGENT_RECORD_COST_FACTOR = 4;
+
+  /** Compares 300 million matching replicas in about half an hour at the default rate. */
+  private static final int URGENT_INDEX_SPEEDUP = 8;
 
   private static final class Schedule {
     final long storageId;
     @Nullable InventoryComparison comparison;
-    boolean urgent;
     long dueMillis;
     long countCheckMillis;
 
@@ -162,9 +164,9 @@ final class InventoryScheduler implements NodeListener<NodeStatus> {
   private void startComparison(Schedule schedule, boolean urgent) {
     cancelComparison(schedule);
     InventoryComparison comparison =
-        new InventoryComparison(runtime, nodes, nodeClient, updateSender, getNode(schedule));
+        new InventoryComparison(
+            runtime, nodes, nodeClient, updateSender, getNode(schedule), urgent);
     schedule.comparison = comparison;
-    schedule.urgent = urgent;
     schedule.quarantinedCount = getQuarantinedCount(getNode(schedule));
     // A copy that the node confirmed before a restart must be valid by now, or it escapes the
     // check.
@@ -179,37 +181,45 @@ final class InventoryScheduler implements NodeListener<NodeStatus> {
 
   private void queueNextPage(Schedule schedule, InventoryComparison comparison) {
     if (comparison.equals(schedule.comparison)) {
-      (schedule.urgent ? urgentQueue : periodicQueue).add(schedule);
+      (comparison.isUrgent() ? urgentQueue : periodicQueue).add(schedule);
     }
   }
 
   private void runStep() {
     budget = Math.min(replicasPerStep.getAsLong(), budget + replicasPerStep.getAsLong());
-    startPages(urgentQueue, URGENT_COST_FACTOR);
-    startPages(periodicQueue, 1);
+    startPages(urgentQueue);
+    startPages(periodicQueue);
   }
 
-  private void startPages(Set<Schedule> queue, int costFactor) {
+  private void startPages(Set<Schedule> queue) {
     for (Iterator<Schedule> iterator = queue.iterator(); budget > 0 && iterator.hasNext(); ) {
       Schedule schedule = iterator.next();
       NodeStatus node = getNode(schedule);
       if (node.isServing()) {
         iterator.remove();
-        long replicaCount =
-            Math.max(
-                node.getLoad().getReplicaCount(),
-                runtime.getView().getReplicaCount(node.getStorageId()));
-        budget -=
-            costFactor
-                * Math.max(MIN_PAGE_COST, Math.min(InventoryComparison.PAGE_SIZE, replicaCount));
-        comparePage(schedule, requireNonNull(schedule.comparison));
+        InventoryComparison comparison = requireNonNull(schedule.comparison);
+        budget -= getPageCost(node, comparison);
+        comparePage(schedule, comparison);
       }
     }
   }
 
+  private long getPageCost(NodeStatus node, InventoryComparison comparison) {
+    if (comparison.isIndexPageNext()) {
+      return InventoryComparison.INDEX_PAGE_SIZE
+          / (comparison.isUrgent() ? URGENT_INDEX_SPEEDUP : 1);
+    }
+    long replicaCount =
+        Math.max(
+            node.getLoad().getReplicaCount(),
+            runtime.getView().getReplicaCount(node.getStorageId()));
+    return (comparison.isUrgent() ? URGENT_RECORD_COST_FACTOR : 1)
+        * Math.max(MIN_PAGE_COST, Math.min(InventoryComparison.RECORD_PAGE_SIZE, replicaCount));
+  }
+
   private void comparePage(Schedule schedule, InventoryComparison comparison) {
     runtime.handleResult(
-        schedule.urgent ? comparison.compareNextPage() : comparison.compareNextIndexPage(),
+        comparison.compareNextPage(),
         finished -> {
           if (!finished) {
             queueNextPage(schedule, comparison);

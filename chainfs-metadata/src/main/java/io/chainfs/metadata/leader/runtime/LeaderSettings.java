@@ -82,7 +82,7 @@ public final class LeaderSettings {
       Setting.ofInt(
               "inventory.rate",
               "20000",
-              "Replicas per second in periodic comparisons. Those after a registration read each block record, and run at a quarter of it.")
+              "Replicas per second in periodic comparisons. Those after a registration run at eight times this rate, and at a quarter of it around differences.")
           .withRange("100", "1000000")
           .asReloadable();
   public static final Setting<Duration> QUARANTINE_RETENTION =

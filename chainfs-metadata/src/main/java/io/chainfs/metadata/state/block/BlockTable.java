@@ -141,8 +141,12 @@ public final class BlockTable {
       }
     }
     for (ReplicaRecord replica : currentReplicas) {
-      if (Blocks.findReplica(previousReplicas, replica.getReplicaId()) == null) {
-        replicas.addReplica(replica, block.getBlockId());
+      ReplicaRecord previousReplica = Blocks.findReplica(previousReplicas, replica.getReplicaId());
+      long sealedLength = getIndexedLength(block, replica);
+      if (previousReplica == null) {
+        replicas.addReplica(replica, block.getBlockId(), sealedLength);
+      } else if (sealedLength != getIndexedLength(previous, previousReplica)) {
+        replicas.updateReplica(replica, block.getBlockId(), sealedLength);
       }
     }
     updateOpenBlockIndexes(previous, block);
@@ -156,6 +160,14 @@ public final class BlockTable {
             listener -> listener.onRepairQueued(block.getBlockId(), block.getRepairPriority()));
       }
     }
+  }
+
+  private long getIndexedLength(BlockRecord block, ReplicaRecord replica) {
+    return block.getSealed()
+            && replica.getState() == ReplicaState.REPLICA_VALID
+            && counters.getFeatureLevel().indexesSealedLengths()
+        ? block.getLength()
+        : 0;
   }
 
   /**

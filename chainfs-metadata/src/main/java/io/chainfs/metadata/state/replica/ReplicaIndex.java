@@ -2,6 +2,7 @@ package io.chainfs.metadata.state.replica;
 
 import io.chainfs.metadata.message.AcknowledgeDeletionsCommand;
 import io.chainfs.metadata.message.Int64Record;
+import io.chainfs.metadata.message.ReplicaIndexRecord;
 import io.chainfs.metadata.message.ReplicaRecord;
 import io.chainfs.metadata.state.store.Arguments;
 import io.chainfs.metadata.state.store.DurableQueue;
@@ -14,7 +15,11 @@ import java.util.List;
 
 /** Each node's referenced replicas, and its queue of replicas to delete. */
 public final class ReplicaIndex {
-  public record IndexedReplica(long replicaId, long blockId) {}
+  /**
+   * {@code sealedLength} is the block's length if it is sealed and the replica valid. It is 0
+   * otherwise, and in rows that were written below feature level 5.
+   */
+  public record IndexedReplica(long replicaId, long blockId, long sealedLength) {}
 
   /** The head of a deletion queue. {@code endPosition} acknowledges it. */
   public record DeletionBatch(List<Long> replicaIds, long endPosition) {}
@@ -27,12 +32,16 @@ public final class ReplicaIndex {
     this.notifications = notifications;
   }
 
-  public void addReplica(ReplicaRecord replica, long blockId) {
+  public void addReplica(ReplicaRecord replica, long blockId, long sealedLength) {
+    updateReplica(replica, blockId, sealedLength);
+    records.addRowCount(Table.REPLICAS, replica.getStorageId(), 1);
+  }
+
+  public void updateReplica(ReplicaRecord replica, long blockId, long sealedLength) {
     records.put(
         Table.REPLICAS,
         createKey(replica.getStorageId(), replica.getReplicaId()),
-        RecordStore.wrapLong(blockId));
-    records.addRowCount(Table.REPLICAS, replica.getStorageId(), 1);
+        ReplicaIndexRecord.newBuilder().setBlockId(blockId).setSealedLength(sealedLength).build());
   }
 
   public void removeReplica(ReplicaRecord replica) {
@@ -47,8 +56,8 @@ public final class ReplicaIndex {
 
   /** Returns 0 if no block references the replica. */
   public long findBlockId(long storageId, long replicaId) {
-    Int64Record blockId = records.get(Table.REPLICAS, createKey(storageId, replicaId));
-    return blockId == null ? 0 : blockId.getValue();
+    ReplicaIndexRecord row = records.get(Table.REPLICAS, createKey(storageId, replicaId));
+    return row == null ? 0 : row.getBlockId();
   }
 
   public long getReplicaCount(long storageId) {
@@ -64,7 +73,12 @@ public final class ReplicaIndex {
             prefix.getPrefixEnd(),
             limit)
         .stream()
-        .map(row -> new IndexedReplica(row.key().getLongAfter(prefix), row.value().getValue()))
+        .map(
+            row ->
+                new IndexedReplica(
+                    row.key().getLongAfter(prefix),
+                    row.value().getBlockId(),
+                    row.value().getSealedLength()))
         .toList();
   }
 

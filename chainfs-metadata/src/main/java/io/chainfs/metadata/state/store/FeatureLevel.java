@@ -217,6 +217,11 @@ public enum FeatureLevel {
     return isAtLeast(LEVEL_5);
   }
 
+  /** The index row of a sealed block's valid replica has the block's length. */
+  public boolean indexesSealedLengths() {
+    return isAtLeast(LEVEL_5);
+  }
+
   /** An open block can have a standby replica. */
   public boolean allowsStandbys() {
     return isAtLeast(LEVEL_5);

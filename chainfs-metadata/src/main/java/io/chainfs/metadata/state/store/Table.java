@@ -16,6 +16,7 @@ import io.chainfs.metadata.message.OpenFile;
 import io.chainfs.metadata.message.QuarantineRecord;
 import io.chainfs.metadata.message.QueueBounds;
 import io.chainfs.metadata.message.ReclaimTask;
+import io.chainfs.metadata.message.ReplicaIndexRecord;
 import io.chainfs.metadata.message.Revocation;
 import io.chainfs.metadata.message.SnapshotItem;
 import io.chainfs.metadata.message.SnapshotRecord;
@@ -66,8 +67,8 @@ public record Table<M extends MessageLite>(
       new Table<>('N', NodeRecord.class, NodeRecord.parser(), false);
   public static final Table<NodeRecord> DECOMMISSIONED_NODES =
       new Table<>('n', NodeRecord.class, NodeRecord.parser(), false);
-  public static final Table<Int64Record> REPLICAS =
-      new Table<>('R', Int64Record.class, Int64Record.parser(), false);
+  public static final Table<ReplicaIndexRecord> REPLICAS =
+      new Table<>('R', ReplicaIndexRecord.class, ReplicaIndexRecord.parser(), false);
   public static final Table<Empty> REPAIRS = new Table<>('P', Empty.class, Empty.parser(), false);
   public static final Table<Int64Record> DELETIONS =
       new Table<>('X', Int64Record.class, Int64Record.parser(), false);
