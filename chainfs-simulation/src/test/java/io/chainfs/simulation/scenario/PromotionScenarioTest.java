@@ -176,6 +176,14 @@ class PromotionScenarioTest extends Scenario {
   @ParameterizedTest
   @ValueSource(ints = {0, 1, 2})
   void drainingMemberLeavesWithoutACopyOfTheBlock(int memberIndex) {
+    // The flushes during the move are the last batch, which the standby may have to copy.
+    var earlierRead =
+        interceptOnce(
+            frame ->
+                frame.isRequest(StorageMethods.READ_REPLICA)
+                    && frame.getSource().startsWith("storage")
+                    && frame.parseRequest(StorageMethods.READ_REPLICA).getOffset() < FLUSHED_BYTES,
+            frame -> {});
     chain.get(memberIndex).drain();
     while (recoveries.isEmpty()) {
       simulation.runUntil(log.startFlush(10)::isDone, Duration.ofMillis(30));
@@ -184,7 +192,7 @@ class PromotionScenarioTest extends Scenario {
 
     assertThat(recoveries).singleElement().matches(PipelineRecovery::planned);
     assertThat(log.locateChain()).doesNotContain(chain.get(memberIndex));
-    assertThat(copiedBytes).isZero();
+    assertThat(earlierRead).isNotDone();
     log.closeAndVerify();
   }
 
