@@ -18,7 +18,8 @@ import java.util.Queue;
  */
 public final class ReplicaCopier {
   private static final ReplicaCopy.Policy RECOVERY_POLICY =
-      new ReplicaCopy.Policy(Duration.ofSeconds(1), byteCount -> 0, true);
+      new ReplicaCopy.Policy(
+          Duration.ofSeconds(1), byteCount -> 0, /* urgent= */ true, /* logged= */ false);
   private static final Duration REPAIR_READ_TIMEOUT = Duration.ofSeconds(3);
 
   private final EventLoop loop;
@@ -59,17 +60,19 @@ public final class ReplicaCopier {
   }
 
   public ReplicaCopy copyForRepair(ReplicaCopy.Task task) {
-    return startPacedCopy(task, repairQueue);
+    return startPacedCopy(task, repairQueue, /* logged= */ false);
   }
 
   /** Shares the rate of repair, but does not wait behind its copies of whole blocks. */
-  public ReplicaCopy copyForStandby(ReplicaCopy.Task task) {
-    return startPacedCopy(task, standbyQueue);
+  public ReplicaCopy copyForStandby(ReplicaCopy.Task task, boolean logged) {
+    return startPacedCopy(task, standbyQueue, logged);
   }
 
-  private ReplicaCopy startPacedCopy(ReplicaCopy.Task task, CopyQueue queue) {
+  private ReplicaCopy startPacedCopy(ReplicaCopy.Task task, CopyQueue queue, boolean logged) {
     task.replica().markAsRepair();
-    var policy = new ReplicaCopy.Policy(REPAIR_READ_TIMEOUT, repairPacer::reserveBandwidth, false);
+    var policy =
+        new ReplicaCopy.Policy(
+            REPAIR_READ_TIMEOUT, repairPacer::reserveBandwidth, /* urgent= */ false, logged);
     return queue.add(new ReplicaCopy(loop, sources, task, policy), /* rank= */ 0);
   }
 

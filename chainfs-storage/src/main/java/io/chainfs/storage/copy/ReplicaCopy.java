@@ -43,8 +43,10 @@ public final class ReplicaCopy implements ActiveReplica.Appender {
    *
    * @param reserveBandwidth returns the nanoseconds to wait before reading a number of bytes
    * @param urgent whether the copy takes precedence over the flushes of other writers
+   * @param logged whether even a long copy goes to the journal, and not to the replica's file
    */
-  record Policy(Duration readTimeout, IntToLongFunction reserveBandwidth, boolean urgent) {}
+  record Policy(
+      Duration readTimeout, IntToLongFunction reserveBandwidth, boolean urgent, boolean logged) {}
 
   private record Range(long offset, int length) {}
 
@@ -223,7 +225,11 @@ public final class ReplicaCopy implements ActiveReplica.Appender {
   private boolean mustWaitForStore() {
     return isExpedited()
         ? requestedLength - task.replica().getDurableLength() >= getWindowBytes()
-        : task.replica().isSaturated(bulk);
+        : task.replica().isSaturated(isUnlogged());
+  }
+
+  private boolean isUnlogged() {
+    return bulk && !policy.logged();
   }
 
   private void awaitStore() {
@@ -461,7 +467,7 @@ public final class ReplicaCopy implements ActiveReplica.Appender {
     ByteBuf range;
     while ((range = receivedRanges.remove(task.replica().getLength())) != null) {
       try {
-        task.replica().append(range, range.readerIndex(), range.readableBytes(), bulk);
+        task.replica().append(range, range.readerIndex(), range.readableBytes(), isUnlogged());
         lastAppendNanos = loop.nanoTime();
         if (isExpedited()) {
           task.replica().expediteWrites();

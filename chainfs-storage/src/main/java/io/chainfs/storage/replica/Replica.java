@@ -77,6 +77,9 @@ public interface Replica {
    */
   void append(ByteBuf data, int index, int length, boolean unlogged) throws ChainFsException;
 
+  /** Returns false if an unlogged append would be logged nevertheless. */
+  boolean acceptsUnloggedAppend();
+
   /** Writes the unlogged appends so far before those of other replicas, and without pacing. */
   void expediteWrites();
 

@@ -298,6 +298,11 @@ public final class StoredReplica implements Replica {
   }
 
   @Override
+  public boolean acceptsUnloggedAppend() {
+    return writer != null && writer.acceptsUnloggedAppend();
+  }
+
+  @Override
   public void markAsFenced() {
     if (writer != null) {
       writer.setMayUseReserve();

@@ -52,6 +52,7 @@ final class StandbyFollower implements ActiveReplica.Appender {
       Network network,
       RpcClient rpc,
       ReplicaCopier copier,
+      StandbyPacer pacer,
       Admission admission,
       Counter batchBytes,
       Consumer<StandbyFollower> cancelListener) {}
@@ -60,7 +61,13 @@ final class StandbyFollower implements ActiveReplica.Appender {
   private static final int TARGET_BATCH_BYTES = 56 << 10;
 
   private static final int MAX_BATCH_BYTES = 256 << 10;
-  private static final int STEP_BYTES = 1 << 20;
+  private static final int LARGE_STEP_BYTES = 1 << 20;
+
+  /** A shorter backlog goes to the journal, which needs neither a file nor a sync of its own. */
+  private static final int MAX_LOGGED_BACKLOG_BYTES = 4 << 20;
+
+  /** A standby that has yielded stays ready while a promotion would copy at most this much. */
+  private static final int MAX_READY_LAG_BYTES = 1 << 20;
 
   /** Three rounds visit all members before an idle connection closes. */
   private static final long MAX_INTERVAL_NANOS = Duration.ofMillis(1100).toNanos();
@@ -69,7 +76,7 @@ final class StandbyFollower implements ActiveReplica.Appender {
   private static final Duration RETRY_DELAY = Duration.ofMillis(200);
   private static final Duration CALL_TIMEOUT = Duration.ofSeconds(2);
 
-  /** After this long without catching up, a standby lags. Without any success, it stops. */
+  /** For this long after catching up, a standby is ready. After as long of errors, it stops. */
   private static final Duration LAG_TIMEOUT = Duration.ofSeconds(5);
 
   private final Context context;
@@ -92,6 +99,20 @@ final class StandbyFollower implements ActiveReplica.Appender {
   /** The bytes that the previous round has left. */
   private long lagBytes;
 
+  // The members' length in the latest response, its time, and its growth before that.
+  private boolean responded;
+  private long memberLength;
+  private long memberLengthNanos;
+  private double growthBytesPerNano;
+
+  /** Whether the backlog is being copied to the replica's file, whose volume paces the writes. */
+  private boolean unlogged;
+
+  private long submitNanos;
+
+  /** The bytes for which the pacer has charged the running round. */
+  private int chargedBytes;
+
   StandbyFollower(Context context, Replica replica, FollowReplicaRequest request) {
     this.context = context;
     this.replica = replica;
@@ -100,7 +121,7 @@ final class StandbyFollower implements ActiveReplica.Appender {
     members = new ArrayList<>(request.getSourcesList());
     successNanos = loop.nanoTime();
     caughtUpNanos = successNanos;
-    loop.execute(this::startRound);
+    loop.execute(this::submitRound);
   }
 
   Replica getReplica() {
@@ -119,7 +140,13 @@ final class StandbyFollower implements ActiveReplica.Appender {
   private boolean isReady() {
     return !stopped
         && state == State.READY
-        && loop.nanoTime() - caughtUpNanos < LAG_TIMEOUT.toNanos();
+        && (loop.nanoTime() - caughtUpNanos < LAG_TIMEOUT.toNanos()
+            || estimateMissingBytes() <= MAX_READY_LAG_BYTES);
+  }
+
+  private long estimateMissingBytes() {
+    long growthBytes = (long) (growthBytesPerNano * (double) (loop.nanoTime() - memberLengthNanos));
+    return Math.max(0, memberLength + growthBytes - replica.getLength());
   }
 
   /** Adopts the request's members unless it is outdated, and completes with its response. */
@@ -161,23 +188,42 @@ final class StandbyFollower implements ActiveReplica.Appender {
     takeWaiters().forEach(waiter -> waiter.completeExceptionally(cause));
   }
 
-  private void startRound() {
+  private void submitRound() {
+    submitNanos = loop.nanoTime();
+    context.pacer().submitRound(this::startRound);
+  }
+
+  /** Returns the bytes that the round is expected to log. */
+  private int startRound() {
     if (stopped) {
-      return;
+      return 0;
     }
     roundStartNanos = loop.nanoTime();
+    successNanos += roundStartNanos - submitNanos;
     try {
       if (!context.admission().admitRound(replica)) {
         successNanos = roundStartNanos;
-        loop.schedule(RETRY_DELAY, this::startRound);
-        return;
+        loop.schedule(RETRY_DELAY, this::submitRound);
+        return 0;
       }
     } catch (ChainFsException e) {
       stop(e);
-      return;
+      return 0;
     }
-    // The rotation spreads the load, and keeps a connection to each source of a promotion.
-    Collections.rotate(members, 1);
+    chargedBytes = unlogged ? 0 : (int) Math.min(MAX_BATCH_BYTES, estimateMissingBytes());
+    readBatch();
+    return chargedBytes;
+  }
+
+  private void readBatch() {
+    // The rotation spreads the load, and keeps a connection to each source of a promotion. The last
+    // member may be a former standby, which has cached none of a backlog.
+    Collections.rotate(members, -1);
+    if (lagBytes > 0
+        && members.size() > 2
+        && members.get(0).equals(request.getSources(members.size() - 1))) {
+      Collections.rotate(members, -1);
+    }
     ReplicaLocation member = members.get(0);
     ReadBatchRequest read =
         ReadBatchRequest.newBuilder()
@@ -222,6 +268,7 @@ final class StandbyFollower implements ActiveReplica.Appender {
         stopped = true;
         respond(State.BULK);
       } else {
+        recordMemberLength(response.getVisibleLength());
         extendReplica(read, response, reply.attachment())
             .thenCompose(appended -> replica.sync())
             .whenComplete(
@@ -230,7 +277,7 @@ final class StandbyFollower implements ActiveReplica.Appender {
                       if (error != null) {
                         handleError(ChainFsException.from(error));
                       } else if (!stopped) {
-                        finishRound(read.getOffset(), response.getVisibleLength());
+                        finishRound();
                       }
                     }));
       }
@@ -241,21 +288,38 @@ final class StandbyFollower implements ActiveReplica.Appender {
     }
   }
 
+  private void recordMemberLength(long length) {
+    long nowNanos = loop.nanoTime();
+    if (responded) {
+      growthBytesPerNano =
+          (double) Math.max(0, length - memberLength) / Math.max(1, nowNanos - memberLengthNanos);
+    }
+    responded = true;
+    memberLength = length;
+    memberLengthNanos = nowNanos;
+  }
+
   private CompletableFuture<Void> extendReplica(
       ReadBatchRequest read, ReadBatchResponse response, ByteBuf attachment)
       throws ChainFsException {
     long offset = read.getOffset();
     long missingBytes = response.getVisibleLength() - offset;
+    unlogged =
+        missingBytes > (unlogged ? MAX_BATCH_BYTES : MAX_LOGGED_BACKLOG_BYTES)
+            && replica.acceptsUnloggedAppend();
+    int stepBytes = unlogged || context.pacer().isUnlimited() ? LARGE_STEP_BYTES : MAX_BATCH_BYTES;
+    long length =
+        missingBytes > stepBytes
+            ? (offset / stepBytes + 1) * stepBytes
+            : response.getVisibleLength();
+    settleCharge(unlogged ? 0 : Math.max(0, length - offset));
     if (missingBytes > MAX_BATCH_BYTES) {
-      long length =
-          missingBytes > STEP_BYTES
-              ? (offset / STEP_BYTES + 1) * STEP_BYTES
-              : response.getVisibleLength();
       copy =
           context
               .copier()
               .copyForStandby(
-                  new ReplicaCopy.Task(replica, List.copyOf(members), read.getStamp(), length));
+                  new ReplicaCopy.Task(replica, List.copyOf(members), read.getStamp(), length),
+                  !unlogged);
       return copy.getResult();
     }
     if (missingBytes > 0) {
@@ -273,7 +337,12 @@ final class StandbyFollower implements ActiveReplica.Appender {
     return CompletableFuture.completedFuture(null);
   }
 
-  private void finishRound(long startLength, long memberLength) {
+  private void settleCharge(long loggedBytes) {
+    context.pacer().chargeBytes(loggedBytes - chargedBytes);
+    chargedBytes = 0;
+  }
+
+  private void finishRound() {
     copy = null;
     replica.evictDurableBytes();
     long previousLagBytes = lagBytes;
@@ -282,28 +351,23 @@ final class StandbyFollower implements ActiveReplica.Appender {
     long intervalNanos;
     if (lagBytes > 0) {
       // The pace applies to the backlog alone, so a log that grows faster is caught too.
-      state = State.COPYING;
+      state = lagBytes > MAX_READY_LAG_BYTES ? State.COPYING : state;
       intervalNanos =
           (previousLagBytes - lagBytes) * 1_000_000_000L / request.getCopyBytesPerSecond();
     } else {
-      long batchBytes = Math.max(1, replica.getLength() - startLength);
-      intervalNanos =
-          state == State.READY
-              ? computeIntervalNanos(
-                  batchBytes, Math.min(LAG_TIMEOUT.toNanos(), nowNanos - caughtUpNanos))
-              : RETRY_DELAY.toNanos();
+      intervalNanos = state == State.READY ? computeIntervalNanos() : RETRY_DELAY.toNanos();
       caughtUpNanos = nowNanos;
       respond(State.READY);
     }
     successNanos = nowNanos;
     loop.schedule(
         Duration.ofNanos(Math.max(0, roundStartNanos + intervalNanos - nowNanos)),
-        this::startRound);
+        this::submitRound);
   }
 
   /** Randomized, so that the standbys of a node do not append at the same moment. */
-  private long computeIntervalNanos(long batchBytes, long batchNanos) {
-    long targetNanos = batchNanos * TARGET_BATCH_BYTES / batchBytes;
+  private long computeIntervalNanos() {
+    long targetNanos = (long) (TARGET_BATCH_BYTES / growthBytesPerNano);
     long boundedNanos = Math.max(MIN_INTERVAL_NANOS, Math.min(MAX_INTERVAL_NANOS, targetNanos));
     return boundedNanos / 100 * loop.getRandom().nextInt(90, 105);
   }
@@ -312,10 +376,11 @@ final class StandbyFollower implements ActiveReplica.Appender {
     if (stopped) {
       return;
     }
+    settleCharge(0);
     if (loop.nanoTime() - successNanos >= LAG_TIMEOUT.toNanos()) {
       stop(error);
     } else {
-      loop.schedule(RETRY_DELAY, this::startRound);
+      loop.schedule(RETRY_DELAY, this::submitRound);
     }
   }
 

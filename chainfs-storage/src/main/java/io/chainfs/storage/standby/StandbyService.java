@@ -52,6 +52,7 @@ public final class StandbyService {
             network,
             rpc,
             copier,
+            new StandbyPacer(network.getEventLoop(), this::getCongestion),
             this::admitRound,
             meters.counter("chainfs.storage.copied.bytes", "purpose", "standby"),
             follower -> followers.remove(follower.getReplica(), follower));
@@ -129,11 +130,15 @@ public final class StandbyService {
   }
 
   /** A standby can be recomputed, so it yields to the streams whenever they lack something. */
+  private double getCongestion() {
+    return streams.isOverloaded() || store.isLogNearlyFull()
+        ? Double.POSITIVE_INFINITY
+        : store.getLogCongestion();
+  }
+
   private boolean admitRound(Replica replica) throws ChainFsException {
     checkSpace();
-    return !streams.isOverloaded()
-        && !store.isLogNearlyFull()
-        && !replica.isSaturated(/* unlogged= */ false);
+    return !replica.isSaturated(/* unlogged= */ false);
   }
 
   private void checkSpace() throws ChainFsException {

@@ -132,6 +132,9 @@ public interface ReplicaStore {
   /** Returns whether the log is so full that flushes will soon wait for rewrites. */
   boolean isLogNearlyFull();
 
+  /** Returns the queuing delay of the log's writes, which exceeds 1 on a saturated device. */
+  double getLogCongestion();
+
   /** Moves the replica to the front of the scrubber's queue. */
   void scrubReplica(long replicaId);
 

@@ -386,6 +386,11 @@ final class ShardStore implements ReplicaStore, SegmentedLog.Listener, StoredRep
   }
 
   @Override
+  public double getLogCongestion() {
+    return log.getCongestion();
+  }
+
+  @Override
   public void scrubReplica(long replicaId) {
     partitions.scrubReplica(replicaId);
   }
