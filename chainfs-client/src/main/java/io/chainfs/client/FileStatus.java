@@ -15,6 +15,8 @@ import java.util.List;
  * @param mode the POSIX permission bits
  * @param truncationCount changes with each truncate of the file, and each restore of the metadata
  * @param originTag the value by which {@code chainfs sync} recognizes its copy, or 0
+ * @param liveFileId in a snapshot, the ID that the entry had in the live tree; otherwise {@code
+ *     fileId}
  */
 public record FileStatus(
     String path,
@@ -30,7 +32,8 @@ public record FileStatus(
     String group,
     int mode,
     long truncationCount,
-    long originTag) {
+    long originTag,
+    long liveFileId) {
   /** Returns whether the mode gives an ordinary user all bits of {@code access}: 4, 2 and 1. */
   public boolean grantsAccess(String user, List<String> groups, int access) {
     int shift = owner.equals(user) ? 6 : groups.contains(group) ? 3 : 0;

@@ -304,6 +304,7 @@ final class StatusReader {
         file.getGroup(),
         file.getMode(),
         file.getTruncationCount(),
-        file.getOriginTag());
+        file.getOriginTag(),
+        file.getLiveFileId() == 0 ? file.getFileId() : file.getLiveFileId());
   }
 }

@@ -45,7 +45,35 @@ final class EntrySync {
       JobScheduler scheduler,
       OpenLogs logs,
       Set<ChainFsOutputStream> openOutputs,
-      SyncReport report) {}
+      SyncReport report) {
+    /**
+     * Returns the path of a job for a path of the source. Any other path gives that of the root.
+     */
+    String getRelativePath(String path) {
+      String prefix = sourceRoot.path().equals("/") ? "" : sourceRoot.path();
+      return path.startsWith(prefix + "/") && !path.equals("/")
+          ? path.substring(prefix.length())
+          : "";
+    }
+
+    /** A stream that fails leaves its file open, and the next job recovers it. */
+    void closeOutput(ChainFsOutputStream output) throws IOException {
+      try {
+        output.close();
+      } finally {
+        openOutputs.remove(output);
+      }
+    }
+
+    /** Stops the log of {@code path}, if there is one, and closes its copy. */
+    void closeLog(String path) throws IOException {
+      Optional<FileCopy> log = logs.findCopy(path);
+      if (log.isPresent()) {
+        logs.stopLog(path);
+        closeOutput(log.get().getOutput());
+      }
+    }
+  }
 
   private final Context context;
   private final SyncOptions options;
@@ -68,7 +96,7 @@ final class EntrySync {
   void runJob() throws IOException {
     try {
       if (job.previousPath() != null) {
-        new RenameSync(context, destination).moveCopies(job.previousPath(), job.path());
+        new RenameSync(context, destination, job).moveCopies(job.previousPath());
       }
       syncEntry();
     } finally {
@@ -101,9 +129,10 @@ final class EntrySync {
         copyFile(original, copy, log.get());
         return;
       }
-      context.logs().stopLog(job.path());
-      closeOutput(context, log.get().getOutput());
-      syncEntry();
+      if (!options.delete || !new RenameSync(context, destination, job).submitRename(log.get())) {
+        context.closeLog(job.path());
+        syncEntry();
+      }
     } else if (original == null) {
       history.checkUnchanged();
       if (copy != null && options.delete) {
@@ -138,6 +167,7 @@ final class EntrySync {
       context.scheduler().submitAfter(READ_ONLY_DIRECTORY_DELAY, job);
     } else if (copy != null) {
       if (job.path().isEmpty()) {
+        // A sync from another cluster may have taken the destination over.
         history.checkDestination(copy, options.confirmation);
       }
       syncAttributes(original, copy, history.getDirectoryTag(), job.recursive() && !absent);
@@ -298,21 +328,12 @@ final class EntrySync {
       }
     } finally {
       if (!following) {
-        closeOutput(context, output);
+        context.closeOutput(output);
       }
     }
     FileStatus copy = transfer.verifyCopy(copyPath.client(), copyPath.path());
     syncAttributes(original, copy, computeTag(original, copy, sealed), false);
     return false;
-  }
-
-  /** A stream that fails leaves its file open, and the next job recovers it. */
-  static void closeOutput(Context context, ChainFsOutputStream output) throws IOException {
-    try {
-      output.close();
-    } finally {
-      context.openOutputs().remove(output);
-    }
   }
 
   private boolean isPrefix(FileStatus copy, FileStatus original, ChainFsInputStream input)

@@ -50,6 +50,10 @@ final class FileCopy {
     return output;
   }
 
+  long getOriginalFileId() {
+    return original.fileId();
+  }
+
   long getLength() {
     return output.getLength();
   }

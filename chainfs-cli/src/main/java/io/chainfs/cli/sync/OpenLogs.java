@@ -11,6 +11,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -25,7 +26,9 @@ final class OpenLogs {
   private static final int MAX_BUFFERED_BYTES = 64 << 20;
 
   /** A poll also times out if the source is unreachable, which only a job finds out. */
-  private static final Duration IDLE_TIMEOUT = Duration.ofSeconds(20);
+  private static final long MIN_IDLE_MILLIS = 10_000;
+
+  private static final long MAX_IDLE_MILLIS = 30_000;
 
   /** Many logs pause between their increments, so that together they flush 5,000 times a second. */
   private static final long PAUSE_MICROS_PER_LOG = 200;
@@ -94,7 +97,10 @@ final class OpenLogs {
     synchronized void awaitIncrement() {
       if (!stopped) {
         changeNanos = Job.NO_CHANGE;
-        input.awaitDataAsync(copy.getLength(), IDLE_TIMEOUT).whenComplete(this::copyIncrement);
+        long idleMillis = ThreadLocalRandom.current().nextLong(MIN_IDLE_MILLIS, MAX_IDLE_MILLIS);
+        input
+            .awaitDataAsync(copy.getLength(), Duration.ofMillis(idleMillis))
+            .whenComplete(this::copyIncrement);
       }
     }
 

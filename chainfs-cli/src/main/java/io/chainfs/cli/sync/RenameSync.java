@@ -2,8 +2,11 @@ package io.chainfs.cli.sync;
 
 import io.chainfs.cli.client.RemotePath;
 import io.chainfs.cli.sync.SyncReport.Change;
+import io.chainfs.client.ChainFsInputStream;
 import io.chainfs.client.FileStatus;
 import io.chainfs.client.LengthMode;
+import io.chainfs.client.error.PathNotFoundException;
+import io.chainfs.client.error.PermissionDeniedException;
 import io.chainfs.protocol.ChainFsException;
 import java.io.IOException;
 import java.util.Optional;
@@ -14,17 +17,35 @@ import org.slf4j.LoggerFactory;
  * Repeats a rename in the destination, so that a rotated log is not copied again. The event is only
  * a hint: a file moves if it is provably a prefix of the source's file at the new path.
  */
-record RenameSync(EntrySync.Context context, Destination destination) {
+record RenameSync(EntrySync.Context context, Destination destination, Job job) {
   private static final Logger LOGGER = LoggerFactory.getLogger(RenameSync.class);
 
-  /** The caller's job must be ordered with the jobs of both paths. */
-  void moveCopies(String oldPath, String newPath) throws IOException {
+  /**
+   * A job can notice that a log has left its path before the event arrives. Returns true if the log
+   * is elsewhere in the tree; {@code job} is then repeated after the rename.
+   */
+  boolean submitRename(FileCopy log) throws IOException {
+    String newPath;
+    try (ChainFsInputStream input = context.sourceRoot().client().open(log.getOriginalFileId())) {
+      newPath = context.getRelativePath(input.getPath());
+    } catch (PathNotFoundException | PermissionDeniedException e) {
+      return false;
+    }
+    if (newPath.isEmpty() || newPath.equals(job.path())) {
+      return false;
+    }
+    context
+        .scheduler()
+        .submit(new Job(newPath, Job.Pool.LIVE, true, job.changeNanos(), job.path()));
+    context.scheduler().submit(job.withPool(Job.Pool.LIVE));
+    return true;
+  }
+
+  /** The job is ordered with the other jobs of {@code oldPath}. */
+  void moveCopies(String oldPath) throws IOException {
+    String newPath = job.path();
     RemotePath oldRoot = context.destinationRoot().resolve(oldPath);
     try {
-      Optional<FileCopy> replacedLog = context.logs().findCopy(newPath);
-      if (replacedLog.isPresent()) {
-        closeLog(newPath, replacedLog.get());
-      }
       Optional<FileCopy> log = context.logs().findCopy(oldPath);
       if (log.isPresent()) {
         moveLog(log.get(), oldPath, newPath);
@@ -35,6 +56,7 @@ record RenameSync(EntrySync.Context context, Destination destination) {
       }
     } catch (ChainFsException e) {
       LOGGER.debug("The files of {} are copied instead of renamed", oldRoot, e);
+      context.closeLog(oldPath);
     }
   }
 
@@ -42,8 +64,8 @@ record RenameSync(EntrySync.Context context, Destination destination) {
     RemotePath copyPath = context.destinationRoot().resolve(oldPath);
     FileStatus copy = EntrySync.findStatus(copyPath);
     FileStatus original = EntrySync.findStatus(context.sourceRoot().resolve(newPath));
+    context.closeLog(oldPath);
     if (copy != null && original != null && log.connects(original, copy)) {
-      closeLog(oldPath, log);
       renameCopy(log.verifyCopy(copyPath.client(), copyPath.path()), newPath);
     }
   }
@@ -55,14 +77,12 @@ record RenameSync(EntrySync.Context context, Destination destination) {
     }
   }
 
-  private void closeLog(String path, FileCopy log) throws IOException {
-    context.logs().stopLog(path);
-    EntrySync.closeOutput(context, log.getOutput());
-  }
-
   private void renameCopy(FileStatus copy, String newPath) throws IOException {
     RemotePath target = context.destinationRoot().resolve(newPath);
     context.history().checkUnchanged();
+    if (newPath.equals(job.path())) {
+      context.closeLog(newPath);
+    }
     destination.renameFile(copy, target);
     context.report().recordChange(Change.RENAME, target);
   }

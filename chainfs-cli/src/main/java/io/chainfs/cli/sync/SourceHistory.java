@@ -47,7 +47,7 @@ final class SourceHistory {
   /** Returns the tag of a copy whose bytes are verified to be sealed bytes of {@code original}. */
   long computeFileTag(FileStatus original, long copyLength, long copyTruncationCount) {
     return computeTag(
-        original.fileId()
+        original.liveFileId()
             + " "
             + original.truncationCount()
             + " "
@@ -107,7 +107,7 @@ final class SourceHistory {
     return "%016x".formatted(tag);
   }
 
-  private static FileStatus getDirectoryStatus(RemotePath path) throws IOException {
+  static FileStatus getDirectoryStatus(RemotePath path) throws IOException {
     FileStatus status = path.client().getStatus(path.path(), LengthMode.SEALED);
     if (!status.directory()) {
       throw new NotDirectoryException(path.path());

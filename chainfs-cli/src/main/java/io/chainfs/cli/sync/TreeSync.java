@@ -8,6 +8,7 @@ import io.chainfs.client.ChainFsClient;
 import io.chainfs.client.ChainFsOutputStream;
 import io.chainfs.client.ChainFsWatch;
 import io.chainfs.client.DirectoryPage;
+import io.chainfs.client.FileAttributes;
 import io.chainfs.client.FileStatus;
 import io.chainfs.client.LengthMode;
 import io.chainfs.client.WatchEvent;
@@ -171,9 +172,8 @@ final class TreeSync implements Closeable {
     if (prepared != null) {
       return prepared;
     }
-    ChainFsClient destinationClient = destinationRoot.client();
     liveRoot.client().checkFeatureLevel(FEATURE_LEVEL);
-    destinationClient.checkFeatureLevel(FEATURE_LEVEL);
+    destinationRoot.client().checkFeatureLevel(FEATURE_LEVEL);
     SourceHistory history = new SourceHistory(liveRoot, sourceRoot);
     // A sync from a snapshot into its own directory is a rollback.
     boolean rollback =
@@ -182,20 +182,32 @@ final class TreeSync implements Closeable {
         && (sourceRoot.contains(destinationRoot) || destinationRoot.contains(sourceRoot))) {
       throw new IOException("%s and %s overlap".formatted(sourceRoot, destinationRoot));
     }
-    FileStatus root = destinationRoot.findStatus().orElse(null);
-    if (root != null && !root.directory()) {
-      throw new NotDirectoryException(destinationRoot.path());
-    }
-    if (root != null) {
-      history.checkDestination(root, options.confirmation);
-    } else if (!options.dryRun && !destinationRoot.getParent().isDirectory()) {
-      destinationClient.createDirectories(destinationRoot.getParent().path());
-    }
+    claimDestination(history);
     prepared =
         new EntrySync.Context(
             sourceRoot, destinationRoot, options, history, scheduler, logs, openOutputs, report);
     context = prepared;
     return prepared;
+  }
+
+  /** Records the history before any job runs, so that every later sync notices a restore. */
+  private void claimDestination(SourceHistory history) throws IOException {
+    ChainFsClient client = destinationRoot.client();
+    Destination destination = new Destination(client);
+    if (destinationRoot.findStatus().isEmpty()) {
+      if (options.dryRun) {
+        return;
+      }
+      client.createDirectories(destinationRoot.getParent().path());
+      destination.createDirectory(destinationRoot.path());
+      report.recordChange(SyncReport.Change.CREATE, destinationRoot);
+    }
+    FileStatus root = SourceHistory.getDirectoryStatus(destinationRoot);
+    history.checkDestination(root, options.confirmation);
+    long tag = history.getDirectoryTag();
+    if (!options.dryRun && root.originTag() != tag) {
+      destination.setAttributes(root, new FileAttributes(null, null, null, null, null, tag));
+    }
   }
 
   private void runJob(Job job) throws IOException {
@@ -229,8 +241,11 @@ final class TreeSync implements Closeable {
   }
 
   private void submitEvent(WatchEvent event) {
-    String path = getRelativePath(event.path());
-    String newPath = event.destination() == null ? null : getRelativePath(event.destination());
+    // An ancestor stands for the whole tree.
+    EntrySync.Context paths = requireNonNull(context);
+    String path = paths.getRelativePath(event.path());
+    String newPath =
+        event.destination() == null ? null : paths.getRelativePath(event.destination());
     if (newPath != null) {
       // A rename removes the old name from the destination.
       boolean moves = options.delete && !path.isEmpty() && !newPath.isEmpty();
@@ -244,13 +259,5 @@ final class TreeSync implements Closeable {
     scheduler.submit(new Job(path, pool, changeNanos));
     logs.listPathsBelow(path)
         .forEach(logPath -> scheduler.submit(new Job(logPath, Job.Pool.LIVE, changeNanos)));
-  }
-
-  /** An ancestor stands for the whole tree. */
-  private String getRelativePath(String path) {
-    String prefix = sourceRoot.path().equals("/") ? "" : sourceRoot.path();
-    return path.startsWith(prefix + "/") && !path.equals("/")
-        ? path.substring(prefix.length())
-        : "";
   }
 }

@@ -171,7 +171,12 @@ class SyncFaultsIT extends SyncTestBase {
     assertThat(LogWriters.haveGrown(mirror, root, mirroredLengths)).isTrue();
 
     ClusterSpec spec =
-        new ClusterSpec(3, 1, ClusterSpec.ANY_PORT, Map.of("storage.journal.size", "8MiB"), true);
+        new ClusterSpec(
+            3,
+            1,
+            ClusterSpec.ANY_PORT,
+            Map.of("storage.journal.size", "8MiB", "trash.retention", "0s"),
+            true);
     try (TemporaryCluster rebuilt = TemporaryCluster.start(Path.of("target/clusters"), spec)) {
       declareCluster("primary", rebuilt.getCluster());
       source.close();
@@ -188,6 +193,10 @@ class SyncFaultsIT extends SyncTestBase {
         sync.awaitResult();
         assertThat(source.listDirectory(root)).noneMatch(FileStatus::open);
       }
+      writeFile(source, "extra", "needs a trash");
+      assertThat(runner.runCommand("sync", "--delete", mirrorUri, sourceUri).errorOutput())
+          .contains("trash.retention=0");
+      source.delete(root + "/extra");
       runner.expectSuccess("sync", "--delete", mirrorUri, sourceUri);
       assertTreesEqual();
 

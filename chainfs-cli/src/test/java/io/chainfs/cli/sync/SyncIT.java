@@ -150,6 +150,38 @@ class SyncIT extends SyncTestBase {
   }
 
   @Test
+  void copiesASnapshotAndRollsBackToIt() throws IOException {
+    writeFile(source, "directory/file", "before");
+    try (ChainFsOutputStream log = source.create(root + "/log")) {
+      flushText(log, "flushed");
+      source.getSnapshots().create(root, "first");
+      flushText(log, " later");
+    }
+    source.truncate(root + "/directory/file", 0);
+    try (ChainFsOutputStream output = source.append(root + "/directory/file")) {
+      flushText(output, "BEFORE");
+    }
+    writeFile(source, "new", "new");
+    Map<String, String> expected = describeTree(source, root + "/.snapshot/first");
+
+    runSync("--snapshot=first");
+    assertThat(describeTree(mirror, root)).isEqualTo(expected);
+    assertThat(readFile(mirror, "log")).isEqualTo("flushed");
+    runner.expectError(1, createArguments("--delete", "--snapshot=absent"));
+
+    source.getSnapshots().create(root, "second");
+    assertThat(runSync("--snapshot=second").get("copied_bytes").asLong()).isEqualTo(15);
+    assertTreesEqual();
+    // Equal tags spare the checksums.
+    long tag = mirror.getStatus(root + "/log").originTag();
+    runSync();
+    assertThat(mirror.getStatus(root + "/log").originTag()).isEqualTo(tag);
+
+    runner.expectSuccess("sync", "--delete", "--snapshot=first", sourceUri, sourceUri);
+    assertThat(describeTree(source, root)).isEqualTo(expected);
+  }
+
+  @Test
   void mirrorsWithinAClusterUnlessThePathsOverlap() throws IOException {
     writeFile(source, "a/file", "content");
     runner.expectSuccess("sync", sourceUri + "/a", sourceUri + "/b/c");
@@ -178,7 +210,7 @@ class SyncIT extends SyncTestBase {
   void followsOpenLogsAndEveryChangeOfNames() throws IOException {
     writeFile(source, "directory/old", "old");
     ChainFsOutputStream log = source.create(root + "/app.log");
-    try (Execution sync = startSync("--follow", "--delete", "--verbose")) {
+    try (Execution sync = startSync("--follow", "--delete", "--rescan-interval=1h")) {
       flushText(log, "one");
       waitUntilMirrorHas("app.log", "one");
       flushText(log, "two");

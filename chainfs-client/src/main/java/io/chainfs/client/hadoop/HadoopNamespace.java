@@ -89,6 +89,7 @@ public record HadoopNamespace(ChainFsClient client) {
         "chainfs",
         0777,
         0,
+        0,
         0);
   }
 }

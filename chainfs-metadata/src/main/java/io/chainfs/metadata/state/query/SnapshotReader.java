@@ -188,6 +188,7 @@ public final class SnapshotReader {
     FileInfo.Builder info =
         Namespace.createFileInfo(path, inode, /* open= */ false, tables.counters).toBuilder();
     if (snapshot != null) {
+      info.setLiveFileId(inode.getFileId());
       info.setFileId(snapshot.getFileIdBase() + tables.counters.getFileIdIndex(inode.getFileId()));
     }
     return info.clearSuspended().build();

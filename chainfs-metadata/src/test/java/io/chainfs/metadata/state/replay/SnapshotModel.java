@@ -215,7 +215,12 @@ public final class SnapshotModel {
 
   /** A restore raises every truncation count. */
   private static FileInfo getAttributes(FileInfo file) {
-    return file.toBuilder().clearPath().clearFileId().clearTruncationCount().build();
+    return file.toBuilder()
+        .clearPath()
+        .clearFileId()
+        .clearLiveFileId()
+        .clearTruncationCount()
+        .build();
   }
 
   private static LocateBlocksResponse locateBlocks(
