@@ -132,3 +132,27 @@ One process created 2,000 logs in 5.2 s, and SIGTERM closed them and unmounted i
 |---|---|---|---|
 | Write | 288, 297, 324 | 227, 241, 255 | 231, 242, 259 |
 | Cached read | 1,040, 1,559, 1,218 | 964, 956, 1,425 | 982, 1,214, 1,246 |
+
+## Mount, Python and watches against their targets
+
+From a busy host, with a load average of 60 to 105 on 32 cores. Four storage nodes, one metadata member, a gateway and the drivers shared four of those cores with other work.
+Runs of 3 to 5 s alternated. The noise exceeds the targets' margins, so these figures need repeating on an idle host.
+
+| Measurement | Result | Java client | Target |
+|---|---|---|---|
+| One writer, p50 in ms | 3.4, 2.1, 3.2 | 1.6, 2.4, 1.8 | 0.4 more: missed in two runs |
+| 200 processes, p99 in ms | 84, 148, 65 | 42, 32, 27 | Twice: missed, on saturated cores |
+| `dd bs=1M` of 200 MiB, write in MB/s | 199, 279, 240 | 178, 249, 239 | 80%: met |
+| Its cached read | 647, 1,200, 900 | 974, 1,181, 826 | 1,000: missed in two runs |
+| Highest latency of ten writers after a kill, ms | 74, 78, 70 | 98, 59, 44 | 10 more: missed in two runs |
+| Python `LogWriter`, p50 in ms | 5.4, 2.2, 2.3 | 1.6, 2.4, 1.8 | 0.5 more: missed in two runs |
+| Gateway CPU per flush, µs (`bench wal --backend gateway`, 2,000 writers at 1 s) | 497, 171, 164 | | 50: missed |
+| 100 watchers, p99 behind the mutation in ms | 2.4, 1.2, 0.4 | | 20: met |
+| `mkdir` p50 with them, ms | 2.5, 2.6, 1.6 | 2.4, 3.5, 1.8 without | 5% more: within the noise |
+| One follower of 2,000 logs at 4,000 flushes/s, p99 behind the flush in ms | 50 (one run) | | 100: met |
+
+With `PageCache`, `sendfile` read 257 to 595 MB/s and a private mapping 56 to 89, in six passes. Two passes before it gave 361 and 465, and 70 and 72.
+On a new mount beside two builds, `sendfile` fell to 51 and 62 MB/s, probably because pages expired before their use.
+
+A tester reported a `write` that succeeded after a failed `fsync`. Fencing by lease recovery, deletion and the trash did not reproduce it, except with zero bytes, which the kernel answers itself.
+`test_write_fails_after_a_failed_fsync` checks the order.
