@@ -11,7 +11,7 @@
   </parent>
 
   <artifactId>chainfs-gateway</artifactId>
-  <description>WebHDFS and WebSocket access for programs outside the JVM.</description>
+  <description>WebHDFS, S3 and WebSocket access for programs outside the JVM.</description>
 
   <properties>
     <jetty.version>12.1.15</jetty.version>
@@ -43,6 +43,13 @@
     <dependency>
       <groupId>io.micrometer</groupId>
       <artifactId>micrometer-registry-prometheus</artifactId>
+    </dependency>
+    <!-- The tests compare signatures and checksums with those of the AWS SDK. -->
+    <dependency>
+      <groupId>software.amazon.awssdk</groupId>
+      <artifactId>http-auth-aws</artifactId>
+      <version>2.59.7</version>
+      <scope>test</scope>
     </dependency>
   </dependencies>
 </project>

@@ -28,6 +28,7 @@ import io.chainfs.cli.lifecycle.QuotaCommand;
 import io.chainfs.cli.lifecycle.RetentionCommand;
 import io.chainfs.cli.lifecycle.SnapshotCommand;
 import io.chainfs.cli.lifecycle.TrashCommand;
+import io.chainfs.cli.server.AccessKeyCommand;
 import io.chainfs.cli.server.GatewayCommand;
 import io.chainfs.cli.server.MetadataCommand;
 import io.chainfs.cli.server.MountCommand;
@@ -151,6 +152,7 @@ public final class Main {
     factories.put("metadata", MetadataCommand::new);
     factories.put("storage", StorageCommand::new);
     factories.put("gateway", GatewayCommand::new);
+    factories.put("access-key", AccessKeyCommand::new);
     factories.put("mount", MountCommand::new);
     factories.put("put", PutCommand::new);
     factories.put("get", GetCommand::new);

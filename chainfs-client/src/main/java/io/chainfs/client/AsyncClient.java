@@ -24,6 +24,8 @@ import io.chainfs.protocol.message.DeleteRequest;
 import io.chainfs.protocol.message.DiscardRequest;
 import io.chainfs.protocol.message.Empty;
 import io.chainfs.protocol.message.GetUsageRequest;
+import io.chainfs.protocol.message.ListDirectoryResponse;
+import io.chainfs.protocol.message.ListObjectsRequest;
 import io.chainfs.protocol.message.LocatedBlock;
 import io.chainfs.protocol.message.OpenWriterResponse;
 import io.chainfs.protocol.message.PathCondition;
@@ -223,6 +225,10 @@ public final class AsyncClient {
   public CompletableFuture<DirectoryPage> listDirectory(
       String path, String startAfter, int limit, LengthMode lengthMode) {
     return statusReader.listDirectory(path, startAfter, limit, lengthMode);
+  }
+
+  CompletableFuture<ListDirectoryResponse> listObjects(ListObjectsRequest request) {
+    return statusReader.listObjects(request, loop.nanoTime());
   }
 
   public CompletableFuture<List<BlockLocation>> getBlockLocations(

@@ -583,6 +583,11 @@ public final class ChainFsClient implements Closeable {
     return new ChainFsTrash(loop, client);
   }
 
+  /** Not part of the API. */
+  public ChainFsObjects getObjects() {
+    return new ChainFsObjects(client);
+  }
+
   public void setMode(String path, int mode) throws IOException {
     setAttributes(path, new FileAttributes(null, null, mode, null, null, null));
   }

@@ -374,6 +374,10 @@ public final class ChainFsInputStream extends InputStream {
     }
   }
 
+  FileInfo getFileInfo() {
+    return reader.getFile();
+  }
+
   private <T> T callReader(Function<FileReader, CompletableFuture<T>> operation)
       throws IOException {
     CallTimeout timeout = new CallTimeout(reader.getReadTimeout());

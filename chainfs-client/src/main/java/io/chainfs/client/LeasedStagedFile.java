@@ -11,6 +11,10 @@ import java.util.function.Function;
 
 /** A staged file that has no name, and exists only as long as its lease. */
 final class LeasedStagedFile implements StagedFile {
+  interface Publication<T> {
+    T publishFile(WriterHandle handle) throws IOException;
+  }
+
   private final EventLoop loop;
   private final AsyncClient client;
   private final String path;
@@ -63,10 +67,17 @@ final class LeasedStagedFile implements StagedFile {
 
   @Override
   public void publish(boolean keepAttributes) throws IOException {
+    publishWith(
+        staged ->
+            LoopCalls.callCancelable(client, scope -> scope.publish(staged, path, keepAttributes)));
+  }
+
+  <T> T publishWith(Publication<T> publication) throws IOException {
     output.close();
-    LoopCalls.callCancelable(client, scope -> scope.publish(handle, path, keepAttributes));
+    T result = publication.publishFile(handle);
     finished = true;
     leaseRelease.complete(null);
+    return result;
   }
 
   @Override

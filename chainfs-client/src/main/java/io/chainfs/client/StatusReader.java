@@ -7,11 +7,13 @@ import io.chainfs.client.internal.read.ReadSession;
 import io.chainfs.client.internal.read.ReadSession.ResolvedLength;
 import io.chainfs.protocol.ChainFsException;
 import io.chainfs.protocol.NamespaceMethods;
+import io.chainfs.protocol.ObjectMethods;
 import io.chainfs.protocol.message.ErrorCode;
 import io.chainfs.protocol.message.FileInfo;
 import io.chainfs.protocol.message.GetUsageRequest;
 import io.chainfs.protocol.message.ListDirectoryRequest;
 import io.chainfs.protocol.message.ListDirectoryResponse;
+import io.chainfs.protocol.message.ListObjectsRequest;
 import io.chainfs.protocol.message.LocateBlocksResponse;
 import io.chainfs.protocol.message.PathRequest;
 import io.chainfs.protocol.message.UsageInfo;
@@ -187,6 +189,52 @@ final class StatusReader {
   }
 
   /** A page lacks the open blocks if they do not fit, or if its server is of release 0.4.0. */
+  /** S3 cannot mark a length as a lower bound, so this waits for each as a status does. */
+  CompletableFuture<ListDirectoryResponse> listObjects(
+      ListObjectsRequest request, long startNanos) {
+    Map<FileVersion, ResolvedLength> lengths = new HashMap<>();
+    return client
+        .call(ObjectMethods.LIST_OBJECTS, request)
+        .thenCompose(
+            page ->
+                resolveLengths(
+                        page.getEntriesList(),
+                        LengthMode.FLUSHED,
+                        file -> awaitListedLength(page, file),
+                        lengths)
+                    .thenCompose(
+                        complete ->
+                            complete
+                                ? completedFuture(replaceLengths(page, lengths))
+                                : readSession.repeatQuery(
+                                    request.getBucket(),
+                                    startNanos,
+                                    () -> listObjects(request, startNanos))));
+  }
+
+  private CompletableFuture<ResolvedLength> awaitListedLength(
+      ListDirectoryResponse page, FileInfo file) {
+    return queryListedLength(page, file)
+        .thenCompose(
+            length ->
+                length.equals(UNKNOWN_LENGTH)
+                    ? readSession.resolveLength(file)
+                    : completedFuture(length));
+  }
+
+  private static ListDirectoryResponse replaceLengths(
+      ListDirectoryResponse page, Map<FileVersion, ResolvedLength> lengths) {
+    ListDirectoryResponse.Builder resolved = page.toBuilder().clearOpenBlocks();
+    for (int index = 0; index < page.getEntriesCount(); index++) {
+      FileInfo file = page.getEntries(index);
+      if (file.getOpen()) {
+        long length = Math.max(file.getSealedLength(), findLength(file, lengths).orElseThrow());
+        resolved.setEntries(index, file.toBuilder().setSealedLength(length));
+      }
+    }
+    return resolved.build();
+  }
+
   private CompletableFuture<ResolvedLength> queryListedLength(
       ListDirectoryResponse page, FileInfo file) {
     LocateBlocksResponse blocks = page.getOpenBlocksMap().get(file.getFileId());

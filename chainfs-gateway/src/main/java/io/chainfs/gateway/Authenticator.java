@@ -24,7 +24,10 @@ final class Authenticator {
 
   Authenticator(Settings settings) throws IOException {
     String tlsDirectory = settings.get(TransportSettings.TLS_DIRECTORY);
-    sslContextFactory = tlsDirectory.isEmpty() ? null : new GatewayTls(Path.of(tlsDirectory));
+    sslContextFactory =
+        tlsDirectory.isEmpty()
+            ? null
+            : new GatewayTls(Path.of(tlsDirectory), /* needsClientCertificate= */ true);
     defaultUserName = TransportSettings.getUserName(settings);
     insecure = settings.get(TransportSettings.INSECURE);
   }

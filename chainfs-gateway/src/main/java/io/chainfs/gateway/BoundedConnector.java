@@ -2,6 +2,7 @@ package io.chainfs.gateway;
 
 import io.chainfs.gateway.support.GatewayLimits;
 import io.chainfs.gateway.support.MonitoredEndPoint;
+import io.chainfs.protocol.message.FollowReplicaResponse.State;
 import java.nio.ByteBuffer;
 import java.nio.channels.SelectionKey;
 import java.nio.channels.SocketChannel;
@@ -21,7 +22,6 @@ import org.eclipse.jetty.server.AbstractConnectionFactory;
 import org.eclipse.jetty.server.Connector;
 import org.eclipse.jetty.server.HttpConfiguration;
 import org.eclipse.jetty.server.HttpConnectionFactory;
-import org.eclipse.jetty.server.NetworkConnectionLimit;
 import org.eclipse.jetty.server.Server;
 import org.eclipse.jetty.server.ServerConnector;
 import org.eclipse.jetty.server.internal.HttpConnection;
@@ -52,9 +52,9 @@ final class BoundedConnector extends ServerConnector {
   // Guarded by chargedBytesBySocket.
   private int availableHeaderBytes;
 
-  BoundedConnector(Server server, SslContextFactory.@Nullable Server tls, GatewayLimits limits) {
+  BoundedConnector(Server server, SslContextFactory.@Nullable Server tls, int largeHeaderBytes) {
     super(server);
-    availableHeaderBytes = limits.getLargeHeaderBytes() / HEAP_BYTES_PER_HEADER_BYTE;
+    availableHeaderBytes = largeHeaderBytes / HEAP_BYTES_PER_HEADER_BYTE;
     setConnectionFactories(
         List.of(AbstractConnectionFactory.getFactories(tls, new BoundedFactory())));
     if (tls != null) {
@@ -62,7 +62,6 @@ final class BoundedConnector extends ServerConnector {
     }
     setAcceptQueueSize(ACCEPT_QUEUE_SIZE);
     setIdleTimeout(CONNECTION_IDLE_TIMEOUT.toMillis());
-    server.addBean(new NetworkConnectionLimit(limits.getConnectionCount(), this));
   }
 
   @Override
@@ -133,6 +132,8 @@ final class BoundedConnector extends ServerConnector {
       this.socket = socket;
       // The cache would take more heap than the rest of the connection.
       setHeaderCacheSize(0);
+      // The built-in cache would change the case of signed values.
+      setHeaderCacheCaseSensitive(true);
     }
 
     @Override

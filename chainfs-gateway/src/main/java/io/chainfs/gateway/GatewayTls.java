@@ -20,11 +20,11 @@ import org.eclipse.jetty.util.ssl.SslContextFactory;
 final class GatewayTls extends SslContextFactory.Server implements SslHandshakeListener {
   private final TlsContext context;
 
-  GatewayTls(Path directory) throws IOException {
+  GatewayTls(Path directory, boolean needsClientCertificate) throws IOException {
     context = TlsContext.createForJdkServer(directory);
     setSslContext(context.getJdkServerContext());
     setIncludeProtocols("TLSv1.3");
-    setNeedClientAuth(true);
+    setNeedClientAuth(needsClientCertificate);
   }
 
   void registerMetrics(MeterRegistry registry) {
@@ -39,6 +39,9 @@ final class GatewayTls extends SslContextFactory.Server implements SslHandshakeL
 
   @Override
   public void handshakeSucceeded(SslHandshakeListener.Event event) throws SSLException {
+    if (!getNeedClientAuth()) {
+      return;
+    }
     // The decrypted endpoint replaces its connection at an upgrade to a WebSocket.
     EndPoint socket = ((EndPoint.Wrapper) event.getEndPoint()).unwrap();
     Runnable removal;

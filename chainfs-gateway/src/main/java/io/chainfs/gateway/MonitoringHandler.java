@@ -8,6 +8,7 @@ import io.micrometer.core.instrument.binder.system.FileDescriptorMetrics;
 import io.micrometer.core.instrument.binder.system.UptimeMetrics;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.util.Locale;
+import java.util.stream.Stream;
 import org.eclipse.jetty.http.HttpHeader;
 import org.eclipse.jetty.http.HttpStatus;
 import org.eclipse.jetty.io.Content;
@@ -21,18 +22,19 @@ final class MonitoringHandler extends Handler.Abstract {
   private final PrometheusMeterRegistry registry;
   private final ClusterProbe probe;
 
-  MonitoringHandler(
-      GatewayContext context,
-      PrometheusMeterRegistry registry,
-      BoundedConnector connector,
-      ClusterProbe probe) {
+  MonitoringHandler(GatewayContext context, PrometheusMeterRegistry registry, ClusterProbe probe) {
     this.registry = registry;
     this.probe = probe;
     new JvmMemoryMetrics().bindTo(registry);
     new FileDescriptorMetrics().bindTo(registry);
     new UptimeMetrics().bindTo(registry);
     Gauge.builder("chainfs.gateway.ready", () -> probe.isReady() ? 1 : 0).register(registry);
-    Gauge.builder("chainfs.gateway.connections", () -> connector.getConnectedEndPoints().size())
+    Gauge.builder(
+            "chainfs.gateway.connections",
+            () ->
+                Stream.of(context.server().getConnectors())
+                    .mapToInt(connector -> connector.getConnectedEndPoints().size())
+                    .sum())
         .register(registry);
     Gauge.builder("chainfs.gateway.transfer.limit", context.limits()::getTransferCount)
         .register(registry);
@@ -45,6 +47,9 @@ final class MonitoringHandler extends Handler.Abstract {
 
   @Override
   public boolean handle(Request request, Response response, Callback callback) {
+    if (S3Router.isS3Request(request)) {
+      return false;
+    }
     switch (String.valueOf(request.getHttpURI().getPath())) {
       case "/health" -> sendCondition(true, response, callback);
       case "/ready" -> sendCondition(probe.isReady(), response, callback);

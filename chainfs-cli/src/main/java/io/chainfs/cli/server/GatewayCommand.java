@@ -11,14 +11,19 @@ import io.chainfs.transport.netty.Addresses;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
 @Command(
-    description = "Serve WebHDFS at /webhdfs/v1 and WebSocket streams at /stream/v1.",
+    description = "Serve WebHDFS at /webhdfs/v1, WebSocket streams at /stream/v1, and S3.",
     footer = "  chainfs gateway --uri chainfs://127.0.0.1:7400 --listen 127.0.0.1:9870")
 public final class GatewayCommand extends ClientCommand {
+  private static final String DEFAULT_ADDRESS = "127.0.0.1:9870";
   private static final Setting<Duration> PING_INTERVAL =
       Setting.ofDuration(
               "--ping-interval", GatewayServer.DEFAULT_PING_INTERVAL.toSeconds() + "s", "")
@@ -27,8 +32,24 @@ public final class GatewayCommand extends ClientCommand {
   @Option(
       names = "--listen",
       paramLabel = "HOST:PORT",
-      description = "The address to bind. Default: ${DEFAULT-VALUE}.")
-  String listenAddress = "127.0.0.1:9870";
+      description =
+          "The address of WebHDFS, streams and metrics. Default without --s3-listen: "
+              + DEFAULT_ADDRESS
+              + ".")
+  @Nullable String listenAddress;
+
+  @Option(
+      names = "--s3-listen",
+      paramLabel = "HOST:PORT",
+      description = "The address of the S3 endpoint.")
+  @Nullable String s3Address;
+
+  @Option(
+      names = "--s3-root",
+      paramLabel = "PATH",
+      description =
+          "The directory whose subdirectories are the buckets. Default: ${DEFAULT-VALUE}.")
+  String s3Root = "/";
 
   @Option(names = "--insecure", description = "Allow a non-loopback address without TLS.")
   boolean insecure;
@@ -46,13 +67,28 @@ public final class GatewayCommand extends ClientCommand {
     Settings settings =
         loadSettings()
             .withOverrides(Map.of(TransportSettings.INSECURE.key(), Boolean.toString(insecure)));
+    if (!s3Root.startsWith("/")) {
+      throw createUsageError("--s3-root=" + s3Root + " is not an absolute path");
+    }
+    if (listenAddress == null && s3Address == null) {
+      listenAddress = DEFAULT_ADDRESS;
+    }
     Logging.configureServer(null);
     GatewayServer server =
         GatewayServer.start(
-            getDefaultUri(), listenAddress, settings, PING_INTERVAL.parse(pingInterval));
+            getDefaultUri(),
+            listenAddress,
+            s3Address,
+            s3Root,
+            settings,
+            PING_INTERVAL.parse(pingInterval));
     try (Cleanup unused = Cleanup.register(server)) {
       LoggerFactory.getLogger(GatewayCommand.class)
-          .info("The gateway listens on {}", listenAddress);
+          .info(
+              "The gateway listens on {}",
+              Stream.of(listenAddress, s3Address)
+                  .filter(Objects::nonNull)
+                  .collect(Collectors.joining(" and ")));
       server.awaitTermination();
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();

@@ -17,18 +17,23 @@ public final class Denials {
 
   /** Returns the error for the client. */
   public static ChainFsException recordDenial(Exchange exchange, PeerIdentity user, String reason) {
+    logDenial(exchange, user.name(), exchange.findParameter("op").orElse(""), reason);
+    return new ChainFsException(ErrorCode.PERMISSION_DENIED, reason);
+  }
+
+  public static void logDenial(
+      HttpExchange exchange, String user, String operation, String reason) {
     Request request = exchange.getRequest();
     LOG.info(
         "{}",
         JsonNodeFactory.instance
             .objectNode()
             .put("time", Instant.now().toString())
-            .put("user", user.name())
+            .put("user", user)
             .put("address", Request.getRemoteAddr(request) + ":" + Request.getRemotePort(request))
-            .put("operation", exchange.findParameter("op").orElse(""))
+            .put("operation", operation)
             .put("result", ErrorCode.PERMISSION_DENIED.name())
             .put("path", exchange.getPath())
             .put("reason", reason));
-    return new ChainFsException(ErrorCode.PERMISSION_DENIED, reason);
   }
 }

@@ -1,15 +1,11 @@
 package io.chainfs.gateway.support;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNullElse;
 
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import java.io.IOException;
 import java.io.OutputStream;
-import java.net.URLDecoder;
-import java.nio.charset.CharacterCodingException;
 import java.util.Collections;
 import java.util.Locale;
 import java.util.Map;
@@ -19,30 +15,23 @@ import java.util.TreeMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.eclipse.jetty.http.HttpHeader;
-import org.eclipse.jetty.io.EndPoint;
 import org.eclipse.jetty.server.Request;
 import org.eclipse.jetty.server.Response;
 
 /** One request, parsed, and its response. Invalid input throws {@link IllegalArgumentException}. */
-public final class Exchange {
+public final class Exchange extends HttpExchange {
   public static final String JSON_TYPE = "application/json";
 
   private static final Pattern TARGET = Pattern.compile("/(webhdfs|stream)/v1(?:/(.*))?");
 
-  /** The HTTP parser has replaced each unescaped byte that is not UTF-8 with U+FFFD. */
-  private static final Pattern MALFORMED_TEXT = Pattern.compile("\\x{FFFD}|%(?!\\p{XDigit}{2})");
-
   private static final ObjectMapper MAPPER = new ObjectMapper();
 
-  private final Request request;
-  private final Response response;
   private final boolean stream;
   private final String path;
   private final Map<String, String> parameters = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
 
   public Exchange(Request request, Response response) {
-    this.request = request;
-    this.response = response;
+    super(request, response);
     Matcher target = TARGET.matcher(request.getHttpURI().getPath());
     if (!target.matches()) {
       throw new IllegalArgumentException("expected /webhdfs/v1/PATH or /stream/v1/PATH");
@@ -51,7 +40,7 @@ public final class Exchange {
     if (request.getHttpURI().getFragment() != null) {
       throw new IllegalArgumentException("a # in the request target must be escaped as %23");
     }
-    path = "/" + (target.group(2) == null ? "" : decodeText(target.group(2).replace("+", "%2B")));
+    path = "/" + (target.group(2) == null ? "" : decodePath(target.group(2)));
     for (String field : requireNonNullElse(request.getHttpURI().getQuery(), "").split("&", -1)) {
       String[] parts = field.split("=", 2);
       addParameter(decodeText(parts[0]), parts.length == 1 ? "" : decodeText(parts[1]));
@@ -65,24 +54,12 @@ public final class Exchange {
     }
   }
 
-  public Request getRequest() {
-    return request;
-  }
-
-  public MonitoredEndPoint getSocket() {
-    EndPoint endPoint = request.getConnectionMetaData().getConnection().getEndPoint();
-    return (MonitoredEndPoint) (endPoint instanceof EndPoint.Wrapper tls ? tls.unwrap() : endPoint);
-  }
-
-  public Response getResponse() {
-    return response;
-  }
-
   /** Returns whether the request is for the streaming endpoint instead of WebHDFS. */
   public boolean isStream() {
     return stream;
   }
 
+  @Override
   public String getPath() {
     return path;
   }
@@ -156,7 +133,7 @@ public final class Exchange {
 
   /** Sets the content type. The caller sends the bytes of {@code buffer}. */
   public JsonGenerator createJsonGenerator(OutputStream buffer) throws IOException {
-    response.getHeaders().put(HttpHeader.CONTENT_TYPE, JSON_TYPE);
+    getResponse().getHeaders().put(HttpHeader.CONTENT_TYPE, JSON_TYPE);
     return MAPPER.createGenerator(buffer);
   }
 
@@ -169,25 +146,9 @@ public final class Exchange {
     }
   }
 
-  /** Jetty's decoders would drop the text after a semicolon, or replace invalid UTF-8. */
-  private static String decodeText(String encodedText) {
-    if (MALFORMED_TEXT.matcher(encodedText).find()) {
-      throw new IllegalArgumentException(encodedText + " is not percent-encoded UTF-8");
-    }
-    String octets = new String(encodedText.getBytes(UTF_8), ISO_8859_1);
-    try {
-      return UTF_8
-          .newDecoder()
-          .decode(ISO_8859_1.encode(URLDecoder.decode(octets, ISO_8859_1)))
-          .toString();
-    } catch (CharacterCodingException e) {
-      throw new IllegalArgumentException(encodedText + " is not UTF-8", e);
-    }
-  }
-
   private OutputStream openJsonBody() {
-    response.getHeaders().put(HttpHeader.CONTENT_TYPE, JSON_TYPE);
-    return Response.asBufferedOutputStream(request, response);
+    getResponse().getHeaders().put(HttpHeader.CONTENT_TYPE, JSON_TYPE);
+    return Response.asBufferedOutputStream(getRequest(), getResponse());
   }
 
   private static IllegalArgumentException createInvalidValueError(

@@ -2,19 +2,24 @@ package io.chainfs.gateway.support;
 
 import io.micrometer.core.instrument.MeterRegistry;
 import java.util.concurrent.Executor;
+import java.util.concurrent.Semaphore;
 import org.eclipse.jetty.server.Server;
 import org.eclipse.jetty.util.thread.QueuedThreadPool;
 
 /**
  * What the endpoints of one gateway share. The server's own threads carry the records of all logs,
  * so they never wait: each kind of blocking work has its own executor.
+ *
+ * @param pageBudget has a permit for each byte that a document may have beyond one buffer
  */
 public record GatewayContext(
     Server server,
     GatewayLimits limits,
     Admission admission,
     ClientPool clients,
-    MeterRegistry meters) {
+    MeterRegistry meters,
+    Semaphore pageBudget,
+    Semaphore largeBuffers) {
   private static final int STOP_TIMEOUT_MILLIS = 200;
 
   /**

@@ -13,7 +13,7 @@ public final class UnknownOutcomeException extends ChainFsException {
   }
 
   /** Runs the step of a request that makes its change visible. */
-  public static void commitChange(Exchange exchange, Tasks.Action change) throws IOException {
+  public static void commitChange(HttpExchange exchange, Tasks.Action change) throws IOException {
     try {
       exchange.getSocket().runWhileConnected(change);
     } catch (IOException e) {

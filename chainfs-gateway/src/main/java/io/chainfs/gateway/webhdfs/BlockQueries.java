@@ -8,6 +8,7 @@ import io.chainfs.client.BlockLocation;
 import io.chainfs.client.ChainFsClient;
 import io.chainfs.client.ChainFsInputStream;
 import io.chainfs.gateway.support.Exchange;
+import io.chainfs.gateway.support.FileReads;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;

@@ -3,6 +3,8 @@ package io.chainfs.gateway.webhdfs;
 import io.chainfs.client.ChainFsClient;
 import io.chainfs.client.ChainFsInputStream;
 import io.chainfs.gateway.support.Exchange;
+import io.chainfs.gateway.support.FileReads;
+import io.chainfs.gateway.support.ResponseBody;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;

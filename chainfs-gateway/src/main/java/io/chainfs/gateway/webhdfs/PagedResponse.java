@@ -5,16 +5,14 @@ import static io.chainfs.gateway.support.GatewayLimits.BUFFER_BYTES;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.util.ByteArrayBuilder;
 import io.chainfs.gateway.support.Exchange;
+import io.chainfs.gateway.support.ResponseBody;
 import io.chainfs.protocol.ChainFsException;
 import io.chainfs.protocol.message.ErrorCode;
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
-import java.util.stream.IntStream;
-import org.eclipse.jetty.io.Content;
 import org.eclipse.jetty.util.Callback;
 import org.jspecify.annotations.Nullable;
 
@@ -77,20 +75,14 @@ final class PagedResponse {
     }
   }
 
-  /** Writes slices, because each thread keeps a direct buffer of the size of its largest write. */
   private void sendEncodedPage(boolean lastPage, Runnable nextAction) throws ChainFsException {
     chargeBudget(encodedPage.size());
     byte[] bytes = encodedPage.toByteArray();
     encodedPage.reset();
-    ByteBuffer[] slices =
-        IntStream.iterate(0, offset -> offset < bytes.length, offset -> offset + BUFFER_BYTES)
-            .mapToObj(
-                offset ->
-                    ByteBuffer.wrap(bytes, offset, Math.min(BUFFER_BYTES, bytes.length - offset)))
-            .toArray(ByteBuffer[]::new);
-    Content.copy(
-        Content.Source.from(slices),
-        (last, slice, callback) -> exchange.getResponse().write(last && lastPage, slice, callback),
+    ResponseBody.sendBytes(
+        exchange.getResponse(),
+        bytes,
+        lastPage,
         Callback.from(nextAction, result::completeExceptionally));
   }
 

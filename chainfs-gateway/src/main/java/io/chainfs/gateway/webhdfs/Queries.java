@@ -13,6 +13,7 @@ import io.chainfs.client.error.PathNotFoundException;
 import io.chainfs.client.hadoop.HadoopNamespace;
 import io.chainfs.gateway.support.Denials;
 import io.chainfs.gateway.support.Exchange;
+import io.chainfs.gateway.support.FileReads;
 import io.chainfs.protocol.Limits;
 import io.chainfs.protocol.Role;
 import io.chainfs.protocol.message.ClusterSummary;

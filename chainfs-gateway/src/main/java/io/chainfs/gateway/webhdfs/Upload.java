@@ -9,14 +9,14 @@ import io.chainfs.client.StagedFile;
 import io.chainfs.client.error.PathNotFoundException;
 import io.chainfs.gateway.support.Exchange;
 import io.chainfs.gateway.support.MonitoredEndPoint;
-import io.chainfs.gateway.support.Tasks;
-import io.chainfs.gateway.support.UnknownOutcomeException;
+import io.chainfs.gateway.support.RequestBody;
 import io.chainfs.protocol.ChainFsException;
 import io.chainfs.protocol.Limits;
 import io.chainfs.protocol.message.ErrorCode;
 import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.UnaryOperator;
 import org.eclipse.jetty.http.HttpStatus;
 import org.jspecify.annotations.Nullable;
 
@@ -74,17 +74,14 @@ record Upload(Exchange exchange, ChainFsClient client, String path, Executor exe
   }
 
   private CompletableFuture<?> publishBody(StagedFile file, boolean keepAttributes, int status) {
-    CompletableFuture<Void> abandoned = new CompletableFuture<>();
-    abandoned.thenRun(file.getOutput()::abort);
-    return Tasks.finishAsync(
-        RequestBody.copyToFile(exchange, file.getOutput(), abandoned)
-            .thenCompose(copied -> file.finishContentAsync())
-            .whenComplete((length, error) -> abandoned.cancel(false)),
+    return RequestBody.stageBody(
+        exchange,
+        UnaryOperator.identity(),
+        file,
         () -> {
-          UnknownOutcomeException.commitChange(exchange, () -> file.publish(keepAttributes));
+          file.publish(keepAttributes);
           exchange.getResponse().setStatus(status);
         },
-        file,
         executor);
   }
 

@@ -49,10 +49,8 @@ public final class WebHdfsEndpoint {
     requestExecutor = context.createExecutor("webhdfs", MAX_THREAD_COUNT);
     listingExecutor = context.createExecutor("listing", context.limits().getListingCount());
     usageExecutor = context.createExecutor("usage", context.limits().getListingCount());
-    pagedResponses =
-        new PagedResponse.Pool(
-            listingExecutor, new Semaphore(context.limits().getUnsentPageBytes()));
-    largeBuffers = new Semaphore(context.limits().getLargeBufferCount());
+    pagedResponses = new PagedResponse.Pool(listingExecutor, context.pageBudget());
+    largeBuffers = context.largeBuffers();
     requestTimer = context.meters().timer("chainfs.gateway.request");
   }
 

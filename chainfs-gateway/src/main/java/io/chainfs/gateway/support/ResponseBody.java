@@ -1,21 +1,20 @@
-package io.chainfs.gateway.webhdfs;
+package io.chainfs.gateway.support;
 
 import io.chainfs.client.ChainFsInputStream;
-import io.chainfs.gateway.support.Exchange;
-import io.chainfs.gateway.support.GatewayLimits;
-import io.chainfs.gateway.support.MonitoredEndPoint;
 import java.io.EOFException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
+import java.util.stream.IntStream;
+import org.eclipse.jetty.io.Content;
 import org.eclipse.jetty.io.RetainableByteBuffer;
 import org.eclipse.jetty.server.Response;
 import org.eclipse.jetty.util.Callback;
 
 /** Copies a range of a file to a response. It holds no thread while the socket is full. */
-final class ResponseBody {
+public final class ResponseBody {
   /** After this many writes, waiting requests get the thread. */
   private static final int MAX_WRITES_PER_TASK = 32;
 
@@ -30,7 +29,7 @@ final class ResponseBody {
   private ResponseBody(
       ChainFsInputStream input,
       long length,
-      Exchange exchange,
+      HttpExchange exchange,
       Executor executor,
       ByteBuffer buffer) {
     this.input = input;
@@ -42,10 +41,10 @@ final class ResponseBody {
   }
 
   /** Blocks on the calling thread and on {@code executor} while it reads the file. */
-  static CompletableFuture<Void> copyFromFile(
+  public static CompletableFuture<Void> copyFromFile(
       ChainFsInputStream input,
       long length,
-      Exchange exchange,
+      HttpExchange exchange,
       Executor executor,
       Semaphore largeBuffers) {
     boolean large = length > GatewayLimits.BUFFER_BYTES && largeBuffers.tryAcquire();
@@ -58,7 +57,7 @@ final class ResponseBody {
                 large ? GatewayLimits.LARGE_BUFFER_BYTES : GatewayLimits.BUFFER_BYTES,
                 /* direct= */ true);
     ResponseBody body = new ResponseBody(input, length, exchange, executor, buffer.getByteBuffer());
-    body.sendBytes();
+    body.sendBuffers();
     return body.result.whenComplete(
         (unused, error) -> {
           // A failed write may still use the buffer, so it must not be pooled again.
@@ -69,13 +68,30 @@ final class ResponseBody {
         });
   }
 
-  private void sendBytes() {
+  /** Writes slices, because each thread keeps a direct buffer of the size of its largest write. */
+  public static void sendBytes(
+      Response response, byte[] bytes, boolean lastPage, Callback completion) {
+    ByteBuffer[] slices =
+        IntStream.iterate(
+                0, offset -> offset < bytes.length, offset -> offset + GatewayLimits.BUFFER_BYTES)
+            .mapToObj(
+                offset ->
+                    ByteBuffer.wrap(
+                        bytes, offset, Math.min(GatewayLimits.BUFFER_BYTES, bytes.length - offset)))
+            .toArray(ByteBuffer[]::new);
+    Content.copy(
+        Content.Source.from(slices),
+        (last, slice, callback) -> response.write(last && lastPage, slice, callback),
+        completion);
+  }
+
+  private void sendBuffers() {
     try {
       for (int writeCount = 1; remainingBytes > 0; writeCount++) {
         CompletableFuture<Void> written = sendBuffer();
         if (!written.isDone() || writeCount == MAX_WRITES_PER_TASK) {
           written
-              .thenRunAsync(this::sendBytes, executor)
+              .thenRunAsync(this::sendBuffers, executor)
               .exceptionally(
                   error -> {
                     result.completeExceptionally(error);

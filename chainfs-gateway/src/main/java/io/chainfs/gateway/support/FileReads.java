@@ -1,9 +1,7 @@
-package io.chainfs.gateway.webhdfs;
+package io.chainfs.gateway.support;
 
 import io.chainfs.client.ChainFsClient;
 import io.chainfs.client.ChainFsInputStream;
-import io.chainfs.gateway.support.Exchange;
-import io.chainfs.gateway.support.Tasks;
 import io.chainfs.protocol.ChainFsException;
 import io.chainfs.protocol.message.ErrorCode;
 import java.io.IOException;
@@ -13,15 +11,16 @@ import org.eclipse.jetty.http.HttpStatus;
 import org.eclipse.jetty.util.NanoTime;
 
 /** Answers a request from one version of its file. */
-record FileReads(Exchange exchange, ChainFsClient client, Executor executor) {
+public record FileReads(HttpExchange exchange, ChainFsClient client, Executor executor) {
   private static final long RETRY_TIMEOUT_SECONDS = 60;
 
   /** May block. Its result completes when it no longer needs {@code input}. */
-  interface Sender {
+  public interface Sender {
     CompletableFuture<?> sendResponse(ChainFsInputStream input) throws IOException;
   }
 
-  static void checkRetryTimeout(Exchange exchange, long startNanos) throws ChainFsException {
+  public static void checkRetryTimeout(HttpExchange exchange, long startNanos)
+      throws ChainFsException {
     if (NanoTime.secondsSince(startNanos) >= RETRY_TIMEOUT_SECONDS) {
       throw new ChainFsException(
           ErrorCode.TIMEOUT,
@@ -31,7 +30,7 @@ record FileReads(Exchange exchange, ChainFsClient client, Executor executor) {
   }
 
   /** Opens the path again if its file is replaced or truncated before anything was sent. */
-  CompletableFuture<Void> readFile(Sender sender) throws IOException {
+  public CompletableFuture<Void> readFile(Sender sender) throws IOException {
     return readFile(sender, NanoTime.now());
   }
 
