@@ -83,6 +83,7 @@ One file for each design decision, and one in [bugs](bugs) for each class of bug
 - [Replica identity, and where a seal is final](replica-identity.md)
 - [Reproductions on 0.5.0](reproductions-0.5.0.md)
 - [A restore that knows every node](restore.md)
+- [S3 over the same files](s3.md)
 - [Safety review of the rewrite](safety-review.md)
 - [Chain changes on separate machines](separate-chain-changes.md)
 - [Runs on separate machines](separate-machines.md)

@@ -89,8 +89,8 @@ class S3AuthorizationIT extends SecureClusterTestBase {
   void endpointWithoutTlsBindsOnlyToLoopback() throws IOException {
     assertThat(
             new CommandRunner(Map.of())
-                .expectError(2, "gateway", "--uri", CLUSTER.getUri(), "--s3-listen", "0.0.0.0:1"))
-        .contains("--insecure");
+                .expectError(1, "gateway", "--uri", CLUSTER.getUri(), "--s3-listen", "0.0.0.0:1"))
+        .contains("requires tls.directory");
   }
 
   /** The client trusts the cluster's CA, and has no certificate. */

@@ -27,7 +27,8 @@ record ObjectReads(S3Call call, Semaphore largeBuffers) {
     S3Exchange exchange = call.exchange();
     ObjectName name = exchange.getName();
     boolean headOnly = exchange.getHead().method().equals("HEAD");
-    if (headOnly || !namesFile(name)) {
+    // Only an open reaches the files of a snapshot.
+    if ((headOnly && !name.getKey().contains(".snapshot/")) || !namesFile(name)) {
       FileInfo file = call.requireObject(name);
       if (!file.getOpen()) {
         sendHeaders(file, file.getSealedLength());

@@ -1,0 +1,24 @@
+# S3 over the same files
+
+**Problem.** rclone and boto3 could not use ChainFS, and Polars could not use a secured cluster. S3 has flat keys, conditions on ETags and uploads in parts.
+The namespace had a tree, conditions on IDs and lengths, and `concat`. An earlier implementation was lost before it reached main; its three wrong answers shaped this one.
+
+## Decisions
+
+| Subject | Options | Choice and reason |
+|---|---|---|
+| Server | S3Proxy; a handler in the gateway | The gateway. It already bounds memory, stages bodies and detects disconnects, and both endpoints now share that code. The AWS SDK has no verifier, so it is the tests' oracle. |
+| ETag of a file that S3 did not upload | File ID, truncation count and length; the last block ID, as WebHDFS; an edit count | The edit count. The first repeats: a reader sees 10 bytes, a recovery keeps 5, and another writer appends 5. The second costs a listing one lookup per file, and read access. The count rises with every append and edit, which also drops a stored MD5. |
+| Conditions | The gateway maps an ETag to an ID and a length; the state machine compares ETags | The state machine, in the command that publishes. The gateway's earlier check only saves a body. |
+| Key order | The gateway merges `ListDirectory` pages; the leader walks the tree | The leader. A recursive page over 1,000 directories would take 1,000 calls. A subdirectory waits on a stack until the scan has passed `name/`. One call visits 256 directories at most, so that it does not delay chain changes. |
+| Empty directories | Hide them; list them as `name/` | List them. Hiding makes a page's cost unbounded, and S3A and pyarrow expect the marker. |
+| Parents after a delete | A flag on directories that S3 created; a rule on their attributes | The rule. With the flag, S3A's recursive delete of a tree that a log writer created would leave the tree. A directory stays if an upload would not create the same one again. |
+| Parents with a running upload | Keep them; move the staged file up | Move it. Keeping them left an empty prefix when that upload failed. |
+| Parts | Files in a hidden directory of the bucket, and `concat`; a directory without a parent | The second. A hidden directory appears in watches, snapshots and mirrors, escapes the quota of the key's own directory, and needs write access to the bucket. `concat` also takes only 4,096 sources. |
+| A repeated completion | `NoSuchUpload`; store the upload ID in the object | Store it. A client whose gateway was killed would otherwise fail an upload that has succeeded. |
+| Access keys | A file on each gateway; the metadata | The metadata, so that gateways stay stateless. A gateway caches a key for 2 s, and never uses an older entry. |
+
+## Races that gave `NoSuchKey`
+
+A reader holds a file ID, and an overwrite frees that file. Its `FILE_NOT_FOUND` then says nothing about the key. So only a lookup by path may become `NoSuchKey`:
+a Get opens the path again until it has sent a byte, a copy starts again, and a Head is one query. `S3ObjectIT.keyIsNeverAbsentDuringOverwrites` runs all three beside a writer.
