@@ -50,8 +50,11 @@ public final class StandbyManager implements NodeRegistry.Listener {
 
   private static final long MAX_ASSIGNMENT_WAIT_MILLIS = 15_000;
 
-  /** A node with this many unready standbys gets no further one. */
+  /** A node with this many unready standbys gets no further one, unless nodes have many blocks. */
   private static final int MAX_COPIES_PER_NODE = 2;
+
+  /** A node may always copy one in this many of a node's mean number of standbys at a time. */
+  private static final int BLOCKS_PER_COPY = 16;
 
   /** Fills a block of 128 MiB in 11 s. */
   private static final long COPY_BYTES_PER_SECOND = 12 << 20;
@@ -276,6 +279,9 @@ public final class StandbyManager implements NodeRegistry.Listener {
       TrackedBlock tracked, BlockRecord block, Predicate<Node> filter, boolean mustLeave) {
     long nowMillis = runtime.getTimeMillis();
 
+    int maxCopyCount =
+        Math.max(
+            MAX_COPIES_PER_NODE, blocksById.size() / registry.getNodes().size() / BLOCKS_PER_COPY);
     Node successor = null;
     if (nowMillis >= tracked.retryMillis
         && Blocks.getValidReplicas(block).stream()
@@ -285,7 +291,7 @@ public final class StandbyManager implements NodeRegistry.Listener {
               listMembers(block),
               block.getCapacity(),
               filter,
-              node -> copyCounts.getOrDefault(node, 0) < MAX_COPIES_PER_NODE);
+              node -> copyCounts.getOrDefault(node, 0) < maxCopyCount);
     }
     if (successor != null) {
       copyCounts.merge(successor, 1, Integer::sum);
