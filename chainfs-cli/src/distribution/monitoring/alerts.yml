@@ -221,6 +221,16 @@ groups:
         annotations:
           summary: A gateway runs over 80% of the streams and requests that it admits.
           description: Add a gateway or raise its heap, so that it can take over the streams of a failed one.
+      - alert: ChainFsSnapshotScheduleFailing
+        expr: |
+          sum by (cluster) (increase(chainfs_leader_snapshot_schedule_failures_total[2m])) > 0
+          or max without (alertname, alertstate, severity) (ALERTS{alertname="ChainFsSnapshotScheduleFailing"})
+            and on (cluster) cluster:chainfs_no_leader
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: A scheduled snapshot keeps failing, so recent changes are in no snapshot.
+          description: The leader's log names the cause, which is usually an open file that chainfs admin recoveries lists.
       - alert: ChainFsUpgradeNotFinalized
         expr: |
           max by (cluster) (chainfs_supported_feature_level) > max by (cluster) (chainfs_feature_level)

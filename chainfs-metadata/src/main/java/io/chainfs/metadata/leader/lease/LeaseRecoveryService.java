@@ -239,9 +239,10 @@ public final class LeaseRecoveryService {
               .formatted(request.getSerializedSize(), Limits.MAX_PATH_BYTES));
     }
     if (request.getAcceptLongest()
-        && request.getPath().startsWith("/" + DirectoryEntry.DELETED_NAME_PREFIX)
+        && DirectoryEntry.isDeletedPath(request.getPath())
         && !Permissions.createCaller(peer).getRestricted()) {
-      // No lookup reaches a deleted file that snapshots need, but operators are shown this path.
+      // A snapshot may need a deleted file. No lookup reaches it, but operators are shown this
+      // path.
       for (OpenFile file : runtime.getView().getOpenFiles().values()) {
         if (isRecovering(file.getFileId())
             && request.getPath().equals(runtime.getView().getPath(file.getFileId()))) {

@@ -18,9 +18,11 @@ import io.chainfs.protocol.ChainFsException;
 import io.chainfs.protocol.message.ErrorCode;
 import io.chainfs.protocol.message.FileInfo;
 import java.time.Duration;
+import java.util.Iterator;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 
 /**
  * Creates one snapshot. A flush never reaches the metadata, so the leader first asks the storage
@@ -32,7 +34,9 @@ final class SnapshotCreation {
   private static final Duration TIMEOUT = Duration.ofSeconds(10);
 
   private static final Duration RETRY_DELAY = Duration.ofMillis(50);
-  private static final int MAX_CONCURRENT_FILE_COUNT = 256;
+
+  /** A larger burst of queries delays the flushes on the same loops of the storage nodes. */
+  private static final int MAX_CONCURRENT_FILE_COUNT = 32;
 
   /** The log entry saves an inode for each. */
   private static final int MAX_OPEN_FILE_COUNT = 65_536;
@@ -130,15 +134,26 @@ final class SnapshotCreation {
   }
 
   private CompletableFuture<Void> queryFiles(List<OpenFile> files) {
-    if (files.isEmpty() || isOverdue()) {
-      return completedFuture(null);
-    }
-    int count = Math.min(files.size(), MAX_CONCURRENT_FILE_COUNT);
+    Iterator<OpenFile> remaining = files.iterator();
     return CompletableFuture.allOf(
-            files.subList(0, count).stream()
-                .map(file -> queryBlocks(file.getFileId(), file.getBlockIdsList()))
-                .toArray(CompletableFuture<?>[]::new))
-        .thenCompose(queried -> queryFiles(files.subList(count, files.size())));
+        Stream.generate(() -> queryRemainingFiles(remaining, new CompletableFuture<>()))
+            .limit(MAX_CONCURRENT_FILE_COUNT)
+            .toArray(CompletableFuture<?>[]::new));
+  }
+
+  /** Queries one file at a time, and completes and returns {@code result} once none remains. */
+  private CompletableFuture<Void> queryRemainingFiles(
+      Iterator<OpenFile> remaining, CompletableFuture<Void> result) {
+    while (remaining.hasNext() && !isOverdue()) {
+      OpenFile file = remaining.next();
+      CompletableFuture<Void> query = queryBlocks(file.getFileId(), file.getBlockIdsList());
+      if (!query.isDone()) {
+        query.whenComplete((queried, error) -> queryRemainingFiles(remaining, result));
+        return result;
+      }
+    }
+    result.complete(null);
+    return result;
   }
 
   /** Leaves the lengths to a later round if the members prove none, or a recovery decides them. */

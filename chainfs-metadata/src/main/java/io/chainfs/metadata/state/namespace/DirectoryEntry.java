@@ -13,6 +13,13 @@ public record DirectoryEntry(long parentId, String name, Inode inode) {
     return new DirectoryEntry(Namespace.NO_PARENT_ID, ".staged-" + file.getFileId(), file);
   }
 
+  /**
+   * Returns whether {@code path} has the form in which a deleted inode without a parent is shown.
+   */
+  public static boolean isDeletedPath(String path) {
+    return path.startsWith("/" + DELETED_NAME_PREFIX) || path.startsWith("/.trash-");
+  }
+
   public static Key createKey(long parentId, String name) {
     return Table.DIRECTORY_ENTRIES.createKey(parentId).append(name);
   }
