@@ -89,6 +89,7 @@ One file for each design decision, and one in [bugs](bugs) for each class of bug
 - [Runs on separate machines](separate-machines.md)
 - [Deterministic simulator](simulator.md)
 - [Slow-node detection](slow-node-detection.md)
+- [Snapshots](snapshots.md)
 - [Socket I/O](socket-io.md)
 - [The standby on the node and in the writer](standby-follower.md)
 - [Connecting a chain before it changes](standby-links.md)
