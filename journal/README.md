@@ -59,6 +59,7 @@ One file for each design decision, and one in [bugs](bugs) for each class of bug
 - [The metadata of 10 PB](metadata-scale.md)
 - [The inventory of 400 nodes after an outage](inventory.md)
 - [One policy for each method and command](method-policy.md)
+- [Mirroring without state](mirroring.md)
 - [Monitoring whose source can be down](monitoring.md)
 - [A live log never reads shorter](monotonic-length.md)
 - [The mount](mount.md)
