@@ -264,7 +264,7 @@ public final class MetadataService {
             leadership == null
                 ? dependencies.createNotLeaderFuture()
                 : leadership.handleCall(method, peer, request);
-    registerRelayedMethod(rpcServer, method, handler);
+    registerRelayedMethod(rpcServer, method, DuplicateCalls.wrapHandler(method, handler));
   }
 
   private void updateClusterUuid() {

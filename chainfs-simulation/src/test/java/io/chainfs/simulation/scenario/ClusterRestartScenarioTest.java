@@ -7,11 +7,13 @@ import io.chainfs.protocol.message.CallId;
 import io.chainfs.simulation.cluster.SimulatedHost;
 import io.chainfs.simulation.cluster.StorageHost;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -55,6 +57,29 @@ class ClusterRestartScenarioTest extends Scenario {
     assertThat(flushes).isCompleted();
     assertThat(allocations).hasSameSizeAs(files);
     assertThat(declinedSuspicions).map(CallId::getClientId).doesNotHaveDuplicates();
+    files.forEach(ScenarioFile::verifyContent);
+  }
+
+  @Test
+  void chainsKeepTheirMembers() {
+    List<ScenarioFile> files =
+        IntStream.range(0, 12)
+            .mapToObj(index -> new ScenarioFile(cluster, "log-" + index))
+            .toList();
+    files.forEach(log -> log.writeAndFlush(1000));
+    List<Set<StorageHost>> chains =
+        files.stream().map(log -> Set.copyOf(log.locateChain())).toList();
+    List<SimulatedHost> servers = new ArrayList<>(cluster.getMetadataHosts());
+    servers.addAll(cluster.getStorageHosts());
+    servers.forEach(SimulatedHost::crash);
+    List<CompletableFuture<Long>> flushes =
+        files.stream().map(log -> log.startFlush(1000)).toList();
+    simulation.runFor(Duration.ofSeconds(4));
+
+    servers.forEach(SimulatedHost::start);
+    flushes.forEach(simulation::await);
+
+    assertThat(files).map(log -> Set.copyOf(log.locateChain())).isEqualTo(chains);
     files.forEach(ScenarioFile::verifyContent);
   }
 }

@@ -12,6 +12,7 @@ import io.chainfs.metadata.leader.runtime.LeaderSettings;
 import io.chainfs.metadata.message.BlockRecord;
 import io.chainfs.metadata.message.ReplicaRecord;
 import io.chainfs.metadata.message.ReplicaState;
+import io.chainfs.metadata.state.block.Blocks;
 import io.chainfs.protocol.ChainFsException;
 import io.chainfs.protocol.Limits;
 import io.chainfs.protocol.message.AllocatePipelineRequest;
@@ -78,9 +79,10 @@ public final class ChainPlanner {
   public List<Node> choosePipeline(
       @Nullable BlockRecord block,
       long blockSize,
-      AllocatePipelineRequest request,
+      AllocatePipelineRequest writerRequest,
       @Nullable Node standby)
       throws ChainFsException {
+    AllocatePipelineRequest request = clearOutageSuspects(block, writerRequest);
     List<Node> suspects =
         request.getSuspectStorageIdsList().stream()
             .skip(Math.max(0, request.getSuspectStorageIdsCount() - MAX_SUSPECT_COUNT))
@@ -126,6 +128,21 @@ public final class ChainPlanner {
       runtime.countEvent(LeaderEvent.PLACEMENT_REFUSED);
       throw e;
     }
+  }
+
+  /**
+   * An outage makes a client suspect every node that it has used, although those have registered
+   * since. The first attempt after it therefore keeps the members, and copies nothing. A writer
+   * whose old chain is only silent would discard such a pipeline.
+   */
+  private static AllocatePipelineRequest clearOutageSuspects(
+      @Nullable BlockRecord block, AllocatePipelineRequest request) {
+    return block != null
+            && block.getPendingStamp() == 0
+            && request.getChainEnded()
+            && Blocks.hasRestartedMembers(block)
+        ? request.toBuilder().clearSuspectStorageIds().clearSuspectLinks().build()
+        : request;
   }
 
   /** Returns whether {@code node} may keep the standby of a block with these members. */

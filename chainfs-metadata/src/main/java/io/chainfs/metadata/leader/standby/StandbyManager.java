@@ -50,6 +50,9 @@ public final class StandbyManager implements NodeRegistry.Listener {
 
   private static final long MAX_ASSIGNMENT_WAIT_MILLIS = 15_000;
 
+  /** Bounds the share of the serving loop, and the calls that a new leader sends at once. */
+  private static final int MAX_CHECKS_PER_TICK = 400;
+
   /** A node with this many unready standbys gets no further one, unless nodes have many blocks. */
   private static final int MAX_COPIES_PER_NODE = 2;
 
@@ -216,8 +219,10 @@ public final class StandbyManager implements NodeRegistry.Listener {
         dueBlocks.add(tracked);
       }
     }
-    dueBlocks.sort(Comparator.comparing(tracked -> !tracked.isMovePending(nowMillis)));
-    dueBlocks.forEach(this::checkBlock);
+    dueBlocks.sort(
+        Comparator.<TrackedBlock, Boolean>comparing(tracked -> !tracked.isMovePending(nowMillis))
+            .thenComparingLong(tracked -> tracked.dueMillis));
+    dueBlocks.stream().limit(MAX_CHECKS_PER_TICK).forEach(this::checkBlock);
   }
 
   private void checkBlock(TrackedBlock tracked) {
@@ -251,7 +256,11 @@ public final class StandbyManager implements NodeRegistry.Listener {
       replaceStandby(
           tracked, block, other -> !planner.crowdsRack(members, other), /* mustLeave= */ false);
     }
-    if (!tracked.proposing && tracked.needsCall() && node.isServing()) {
+    // After an outage, the commit of the next pipeline would discard the call's result.
+    if (!tracked.proposing
+        && tracked.needsCall()
+        && node.isServing()
+        && !Blocks.hasRestartedMembers(block)) {
       sendFollowCall(tracked, block, standby);
     }
   }

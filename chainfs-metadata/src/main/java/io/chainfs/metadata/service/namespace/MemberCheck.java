@@ -52,7 +52,6 @@ final class MemberCheck {
             .clearMayContinue()
             .clearMayContinueIfConfirmed()
             .clearSurvivorsSuffice()
-            .clearChainEnded()
             .clearUseDamagedSources();
     BlockRecord block = findBlock(caller, request.getHandle(), request.getBlockIndex());
     if (block == null || block.getStamp() == 0) {

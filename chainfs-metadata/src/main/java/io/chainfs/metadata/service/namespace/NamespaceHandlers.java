@@ -82,6 +82,7 @@ public final class NamespaceHandlers {
 
   /** Pipeline allocations wait for {@code nodesReady}. */
   public void registerHandlers(CompletableFuture<Void> nodesReady) {
+    HeldCalls allocations = new HeldCalls(nodesReady);
     context.register(
         NamespaceMethods.CREATE,
         (peer, request) ->
@@ -118,7 +119,7 @@ public final class NamespaceHandlers {
             openWriter(createCommand(peer, request.getCall()).setResume(planAppend(request))));
     context.register(
         NamespaceMethods.ALLOCATE_PIPELINE,
-        (peer, request) -> nodesReady.thenCompose(ready -> checkSuspicion(peer, request)));
+        (peer, request) -> allocations.runCall(() -> checkSuspicion(peer, request)));
 
     context.register(NamespaceMethods.DELETE, this::deletePath);
     context.register(NamespaceMethods.COMMIT, this::commitWrite);
@@ -395,6 +396,7 @@ public final class NamespaceHandlers {
                 request.toBuilder()
                     .clearCall()
                     .clearCause()
+                    .clearChainEnded()
                     .clearFinalSilence()
                     .clearSpareStorageIds()
                     .clearEarly()

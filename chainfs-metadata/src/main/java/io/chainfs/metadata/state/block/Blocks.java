@@ -35,6 +35,11 @@ public final class Blocks {
             : report.getStamp() >= block.getStamp());
   }
 
+  /** Returns whether an outage has ended the committed pipeline, rather than one node's fault. */
+  public static boolean hasRestartedMembers(BlockRecord block) {
+    return block.getReplicasList().stream().filter(ReplicaRecord::hasRestartSequence).count() > 1;
+  }
+
   /** Returns whether the committed pipeline of an open block precedes the latest restore. */
   public static boolean isRestored(BlockRecord block, StateSummary summary) {
     return block.getStamp() <= summary.getRestoreFloor();
