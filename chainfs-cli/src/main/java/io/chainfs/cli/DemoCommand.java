@@ -25,7 +25,10 @@ import picocli.CommandLine.Spec;
 final class DemoCommand implements Callable<Integer> {
   private static final Setting<Duration> DURATION =
       Setting.ofDuration("--duration", "20s", "").withRange("2s", "10min");
-  private static final int WRITERS_PER_CORE = 8;
+
+  /** Leaves most of each core to the stream, and to nine JVMs that are still compiling. */
+  private static final int WRITERS_PER_CORE = 2;
+
   private static final int MAX_WRITER_COUNT = 60;
 
   @Spec CommandSpec spec;
