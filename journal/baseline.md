@@ -2,7 +2,7 @@
 
 The tag `baseline` is commit 03b6f6f. It alternated with the later code for three rounds of
 `chainfs-bench/measure-targets`. [The performance page](../docs/performance.md) has the hardware, the cases and
-the later commits. Cells are the median and range.
+the later commits. Its cases then had the numbers below: T1 is now `dense`, T2 `dense-async`, T4 and T5 `stream`, and T8 part of `light-failures`. Cells are the median and range.
 
 | Case | Baseline | Later code |
 |---|---|---|
