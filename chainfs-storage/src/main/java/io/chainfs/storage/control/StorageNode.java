@@ -49,6 +49,7 @@ public final class StorageNode {
   private final List<RpcServer> rpcServers = new ArrayList<>();
   private final List<Network.Acceptor> acceptors = new ArrayList<>();
   private Network.@Nullable Listener listener;
+  private volatile boolean streamOpened;
 
   /**
    * Creates a node that is not yet listening.
@@ -156,6 +157,7 @@ public final class StorageNode {
 
           @Override
           public void onFirstStream() {
+            streamOpened = true;
             loop.execute(membership::reportActivity);
           }
 
@@ -168,6 +170,11 @@ public final class StorageNode {
     listener = probeNetwork.listen(settings.get(TransportSettings.LISTEN_ADDRESS), acceptors);
     membership.start();
     loop.schedule(MEMBER_REFRESH_INTERVAL, () -> metadata.refreshMembers(MEMBER_REFRESH_INTERVAL));
+  }
+
+  /** Thread-safe. */
+  public boolean hasOpenedStream() {
+    return streamOpened;
   }
 
   /** Returns whether the node has registered and serves requests. Thread-safe. */

@@ -51,6 +51,7 @@ public final class StorageServer implements AutoCloseable {
   private final NettyTransport transport;
   private final EventLoop loop;
   private final HttpEndpoint http;
+  private final WarmUp.Progress warmUp;
 
   private final StorageNode node;
   private boolean closed;
@@ -72,10 +73,11 @@ public final class StorageServer implements AutoCloseable {
             transport,
             () -> startedNode.isDone() && startedNode.join().isReadyAndReachable());
     MeterRegistry meters = http.getMeterRegistry();
-    CompletableFuture<Void> warmUp =
+    warmUp =
         settings.get(NodeSettings.WARM_UP)
-            ? WarmUp.start(settings)
-            : CompletableFuture.completedFuture(null);
+            ? WarmUp.start(
+                settings, () -> !startedNode.isDone() || !startedNode.join().hasOpenedStream())
+            : WarmUp.Progress.createCompleted();
     List<Network> networks = new CopyOnWriteArrayList<>(List.of(network));
     IntFunction<EventLoop> loops =
         index -> {
@@ -98,7 +100,7 @@ public final class StorageServer implements AutoCloseable {
                           fittedSettings,
                           meters)));
     } catch (IOException | RuntimeException e) {
-      warmUp.join();
+      warmUp.finished().join();
       throw e;
     }
     // After a power loss, writers wait for the open replicas, and the node must register before
@@ -107,7 +109,7 @@ public final class StorageServer implements AutoCloseable {
         callOnLoop(
             loop,
             () -> CompletableFuture.completedFuture(stores.get(0).listOpenReplicas().isEmpty())))) {
-      warmUp.join();
+      warmUp.sufficient().join();
     }
     try {
       node =
@@ -195,6 +197,8 @@ public final class StorageServer implements AutoCloseable {
     } finally {
       http.close();
       transport.close();
+      // Its temporary files would outlive the process.
+      warmUp.finished().join();
       termination.complete(null);
     }
   }

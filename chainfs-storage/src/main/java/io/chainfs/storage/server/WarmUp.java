@@ -42,6 +42,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -68,6 +69,17 @@ final class WarmUp implements Shard.Listener {
   /** No round starts later, so that a busy machine runs only the first. */
   private static final Duration MAX_REPETITION_TIME = Duration.ofSeconds(3);
 
+  /** Rounds that start later run beside the registration, while clients are still starting. */
+  private static final Duration MAX_START_DELAY = Duration.ofSeconds(1);
+
+  /** The node may serve once {@code sufficient} has completed. */
+  record Progress(CompletableFuture<Void> sufficient, CompletableFuture<Void> finished) {
+    static Progress createCompleted() {
+      return new Progress(
+          CompletableFuture.completedFuture(null), CompletableFuture.completedFuture(null));
+    }
+  }
+
   private final Network network;
   private final Duration stepTimeout;
   private final List<ReplicaLocation> nodes = new ArrayList<>();
@@ -78,28 +90,50 @@ final class WarmUp implements Shard.Listener {
     this.network = network;
   }
 
-  /** Never fails, because the node also works without a warm-up. */
-  static CompletableFuture<Void> start(Settings settings) {
-    return CompletableFuture.runAsync(
+  /**
+   * Never fails, because the node also works without a warm-up.
+   *
+   * @param idle whether the node has had no stream, which would compete with another round
+   */
+  static Progress start(Settings settings, BooleanSupplier idle) {
+    long startNanos = System.nanoTime();
+    CompletableFuture<Void> sufficient = new CompletableFuture<>();
+    BooleanSupplier repeat =
         () -> {
-          long startNanos = System.nanoTime();
-          try {
-            long byteCount = runWorkload(settings, TIMEOUT);
-            logger.info(
-                "Warmed up with bytes={} in durationMillis={}",
-                byteCount,
-                Duration.ofNanos(System.nanoTime() - startNanos).toMillis());
-          } catch (IOException | RuntimeException e) {
-            logger.warn(
-                "The warm-up did not finish, so the first flushes may be slow: {}", e.toString());
+          long elapsedNanos = System.nanoTime() - startNanos;
+          if (elapsedNanos >= MAX_START_DELAY.toNanos()) {
+            sufficient.complete(null);
           }
-        },
-        task -> new Thread(task, "warm-up").start());
+          return elapsedNanos < MAX_REPETITION_TIME.toNanos() && idle.getAsBoolean();
+        };
+    CompletableFuture<Void> finished =
+        CompletableFuture.runAsync(
+            () -> {
+              try {
+                long byteCount = runWorkload(settings, TIMEOUT, repeat);
+                logger.info(
+                    "Warmed up with bytes={} in durationMillis={}",
+                    byteCount,
+                    Duration.ofNanos(System.nanoTime() - startNanos).toMillis());
+              } catch (IOException | RuntimeException e) {
+                logger.warn(
+                    "The warm-up did not finish, so the first flushes may be slow: {}",
+                    e.toString());
+              } finally {
+                sufficient.complete(null);
+              }
+            },
+            task -> new Thread(task, "warm-up").start());
+    return new Progress(sufficient, finished);
   }
 
-  /** Returns the bytes of one round that all three shards have acked, and that were read back. */
-  static long runWorkload(Settings settings, Duration stepTimeout) throws IOException {
-    long deadlineNanos = System.nanoTime() + MAX_REPETITION_TIME.toNanos();
+  /**
+   * Returns the bytes of one round that all three shards have acked, and that were read back.
+   *
+   * @param repeat is asked before each further round
+   */
+  static long runWorkload(Settings settings, Duration stepTimeout, BooleanSupplier repeat)
+      throws IOException {
     Path directory = Files.createTempDirectory(DIRECTORY_PREFIX);
     try (PortReservations ports = new PortReservations();
         NettyTransport transport =
@@ -115,7 +149,7 @@ final class WarmUp implements Shard.Listener {
               Files.createDirectory(directory.resolve("shard-" + index)),
               PortReservations.HOST + ":" + ports.reservePorts(1));
         }
-        return warmUp.runRounds(deadlineNanos);
+        return warmUp.runRounds(repeat);
       } finally {
         warmUp.shards.forEach(warmUp::closeShard);
       }
@@ -213,10 +247,10 @@ final class WarmUp implements Shard.Listener {
   }
 
   /** Returns the bytes of the first round. With one core, no optimizing compiler runs beside it. */
-  private long runRounds(long deadlineNanos) {
+  private long runRounds(BooleanSupplier repeat) {
     long byteCount = callOnLoop(() -> writeBlocks(1));
     int roundCount = Runtime.getRuntime().availableProcessors() > 1 ? MAX_ROUND_COUNT : 1;
-    for (int round = 1; round < roundCount && System.nanoTime() - deadlineNanos < 0; round++) {
+    for (int round = 1; round < roundCount && repeat.getAsBoolean(); round++) {
       int firstBlockId = 1 + round * BLOCK_COUNT;
       callOnLoop(() -> writeBlocks(firstBlockId));
     }

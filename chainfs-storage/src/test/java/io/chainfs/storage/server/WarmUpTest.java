@@ -10,7 +10,7 @@ import org.junit.jupiter.api.Test;
 class WarmUpTest {
   @Test
   void everyBlockIsWrittenThroughAllItsPipelines() throws IOException {
-    assertThat(WarmUp.runWorkload(Settings.empty(), Duration.ofMinutes(1)))
+    assertThat(WarmUp.runWorkload(Settings.empty(), Duration.ofMinutes(1), () -> true))
         .isEqualTo((64 + 16 * 5) * (3000 + 15 * 300));
   }
 }
