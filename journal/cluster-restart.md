@@ -68,3 +68,36 @@ standard error, which a systemd unit does not. The second ran under a profiler:
 
 Writers needed 2,009 recoveries in that run, and 6,983 in the first. **0.2.0 takes only 10.7 to 14.8 s under this driver**, which flushes
 10 times a second per writer. The reported 34 s was therefore not reproduced, and the measured gain is about 3 s.
+
+## 10,000 logs
+
+[ColdRestart.java](programs/ColdRestart.java) kills a local cluster under 10,000 logs of 20 clients, each with one record per second. The servers count as ready at the last registration.
+
+**Roofline.** Each log needs an allocation and a commit on the leader's serving loop. The target of 3 s leaves 150 us for each of those 20,000 commands. In cold code they took 660 us of CPU time each on four busy cores.
+
+On four cores the restart was far from that, and repeated its work:
+
+| Cause | Evidence | Change |
+|---|---|---|
+| A leader that applies a registration of 5,000 replicas misses the 400 ms of a ping. Every caller then resends all its calls, and the leader executed each copy. | 29 and 42 applied registration pages for the 12 that were needed | `DuplicateCalls` gives a copy the result of the pending attempt: 22 and 23 pages |
+| All held allocations were planned in one task, and every commit queued behind them. | The first flush came 54 s after the last registration | `HeldCalls` runs 512 at once |
+| Each client suspected all six nodes, so chains were formed at random. | 10,760 fallback placements and 1,977 promotions within the first 12,000 commands | An ended chain with two restarted members ignores suspects at its first attempt: 1,548 and 304 in the first 21,000 |
+| The leader called all standbys at its start and after each registration, and rechecked them five times a second. | 30% of its loop | At most 400 checks per tick, and no call before the block's next commit: 8% |
+| Ten JVMs compile the same code. | 130 of 260 s of CPU time; the leader's loop got a quarter of a core | The [launcher](local-launcher.md#small-machines) omits the optimizing compiler there |
+
+Single runs on four cores of a busy host, with six nodes and the optimizing compilers, had their last flush after 99 s before, 57 s with `DuplicateCalls` alone, and 61 s with the first four changes.
+The wrong guess was that the last three would help there: writers that resume early take CPU time from the leader.
+
+Three alternating runs on 32 cores, with 12 nodes and one disk, compared 57719e9e with the first four changes together:
+
+| Seconds | Before | After |
+|---|---|---|
+| From the start until ready | 9.3, 8.0, 7.9 | 6.3, 7.2, 7.2 |
+| From then to the first flush | 3.5, 4.0, 3.2 | 1.0, 0.8, 0.9 |
+| To the median log's | 4.3, 5.0, 4.1 | 3.2, 3.2, 3.3 |
+| To the last log's | 5.1, 5.7, 4.8 | 4.5, 4.5, 4.8 |
+
+The target is missed. The leader commits 2,000 pipelines in the first second and over 3,000 in the fourth, as its code is compiled. Not built: resuming an unchanged chain under one stamp per node instead of two commands per log.
+
+Ignoring the suspects of a chain that is only silent failed `ClusterRestartScenarioTest`: the writer discards a pipeline that keeps the silent member, and asks again.
+The first run also failed an allocation with an internal error. `NodeSelector` sampled twice with a filter that depends on the time, and expected a second match.

@@ -55,3 +55,18 @@ list would go stale, and `AutoCreateSharedArchive` needs JDK 19.
   not run after SIGKILL.
 - Each source checksum has its own copy of the jars, because Maven overwrites jars that running
   nodes still load classes from.
+
+## Small machines
+
+On four cores, `demo` took all CPU time, and printed a p99 of up to 2 s. These are single runs on four cores of a busy host, in the order of the trials:
+
+| Variant | p50 / p99, ms |
+|---|---|
+| Before: 32 writers | 41 / 255 |
+| No optimizing compiler in any JVM | 18 / 95 |
+| Instead, 8 writers on one member and four nodes | 16 / 95 |
+| Both | 5.3 / 34 |
+| 8 writers on the whole cluster, and no optimizing compiler in the servers | 13 / 120 |
+| Also no long warm-up of the members, which took 1.3 cores for 20 s. Chosen. | 7.7 / 45 |
+
+The launcher now omits that compiler above two processes per core instead of four. The price is a lower peak of such a cluster after its first minutes, which was not measured.
