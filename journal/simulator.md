@@ -103,3 +103,16 @@ passed on `96ef658`, and 6,000,000 to 6,199,999 on `c83384d`.
   yet formatted, which then rightly refused the real disk. In the others, a machine and copies of its disks were members of one chain,
   so at most two damaged machines lost all three replicas. A copy now keeps its original's host name.
 - Seed 603750 found a read that the fair queue was delaying when the store closed. It never completed; `close` now waits for it.
+
+## The time of `PlantedBugTest`
+
+It took 860 to 950 s of a CI run. A profile of the simulator was flat. 25 of the 27 searches end within 80 seeds, of about 0.4 s each.
+The other two ask the unrestricted faults for a rare violation: the first seeds were 895 for an ack before the sync, and 1,067 for an absent replica.
+
+| Change | Result |
+|---|---|
+| End a search at its first violation, instead of after a batch of 32 | 14 searches need under 10 seeds |
+| Order the seeds by their share of the relevant faults, which a cluster's start reveals | Seed 895 became the 37th. Seed 1,067 became only the 923rd, because its rollback is one fault of many. |
+| Try the last known seed first | One run for each of the two. Seed 1,067 survived about 50 commits. Otherwise the ordered search runs. |
+
+The seeds, faults and invariants are unchanged. So is a weakness: with one hit in about 1,000 seeds, a change of the traffic can leave no seed that finds one of the two.

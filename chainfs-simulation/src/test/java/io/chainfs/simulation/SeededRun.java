@@ -98,6 +98,15 @@ public final class SeededRun {
 
   /** Throws a {@link Violation}, or whatever a state machine has thrown. */
   public void run() {
+    runIf(faults -> true);
+  }
+
+  /** Only starts the cluster, and returns the share of {@code faultNames} in this seed's bursts. */
+  public double computeFaultProbability(Set<String> faultNames) {
+    return runIf(faults -> false).getProbability(faultNames);
+  }
+
+  private FaultInjector runIf(Predicate<FaultInjector> condition) {
     Duration leaseTimeout = Duration.ofSeconds(sampler.choose(List.of(4, 60)));
     SimulatedCluster cluster = SimulatedCluster.start(simulation, chooseOptions(leaseTimeout));
     History history =
@@ -131,6 +140,9 @@ public final class SeededRun {
     FaultInjector faults =
         new FaultInjector(
             cluster, workload.getNamespaceClients(), sampler, history, coverage, faultNameFilter);
+    if (!condition.test(faults)) {
+      return faults;
+    }
 
     simulation.runFor(sampler.chooseMillis(100, 1000));
     for (int burstCount = sampler.chooseInt(1, 4); burstCount > 0; burstCount--) {
@@ -172,6 +184,7 @@ public final class SeededRun {
           "leader: " + counter.getId().getTag("event").replace('_', ' '), (long) counter.count());
     }
     coverage.add("simulated seconds", Duration.ofNanos(simulation.nanoTime()).toSeconds());
+    return faults;
   }
 
   Coverage getCoverage() {

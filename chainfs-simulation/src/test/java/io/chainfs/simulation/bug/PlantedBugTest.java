@@ -19,20 +19,31 @@ import io.chainfs.simulation.invariant.StandbyRecords;
 import io.chainfs.simulation.invariant.ThreeCopies;
 import io.chainfs.simulation.invariant.Violation;
 import io.chainfs.simulation.invariant.Visibility;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.ForkJoinPool;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.LongFunction;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 class PlantedBugTest {
-  private static final int BATCH_SEED_COUNT = 32;
+  private static final List<Long> SEEDS =
+      LongStream.rangeClosed(1, SeedRunner.CI_SEED_COUNT).boxed().toList();
   private static final Set<String> POWER_LOSSES = Set.of("power loss of many hosts");
   private static final Set<String> DISK_ROLLBACKS = Set.of("disk rollback", "unreported rollback");
 
   @Test
   void ackBeforeSyncLosesFlushedBytes() {
-    assertDetected(AckBeforeSync::new, Durability.class);
+    assertDetectedByRareSeed(AckBeforeSync::new, Durability.class, 895, POWER_LOSSES);
     assertDetected(AckBeforeSync::new, NoUnprovenDamage.class);
     assertDetected(AckBeforeSync::new, Durability.class, POWER_LOSSES);
   }
@@ -101,7 +112,8 @@ class PlantedBugTest {
   @Test
   void absentReplicaTreatedAsEmptyShortensReads() {
     assertDetected(AbsentReplicaTreatedAsEmpty::new, Visibility.class, DISK_ROLLBACKS);
-    assertDetected(AbsentReplicaTreatedAsEmpty::new, Visibility.class);
+    assertDetectedByRareSeed(
+        AbsentReplicaTreatedAsEmpty::new, Visibility.class, 1067, DISK_ROLLBACKS);
   }
 
   @Test
@@ -150,41 +162,85 @@ class PlantedBugTest {
   }
 
   private static void assertDetected(Supplier<PlantedBug> bugFactory, Class<?> expectedInvariant) {
-    assertViolated(seed -> new SeededRun(seed, bugFactory.get()), expectedInvariant);
+    assertViolated(SEEDS, seed -> new SeededRun(seed, bugFactory.get()), expectedInvariant);
+  }
+
+  /**
+   * Searches the same seeds with all faults, in another order: {@code knownSeed}, which a change of
+   * the traffic can invalidate, and then those with the largest share of {@code faultNames}.
+   */
+  private static void assertDetectedByRareSeed(
+      Supplier<PlantedBug> bugFactory,
+      Class<?> expectedInvariant,
+      long knownSeed,
+      Set<String> faultNames) {
+    LongFunction<SeededRun> runFactory = seed -> new SeededRun(seed, bugFactory.get());
+    assertThat(SEEDS).contains(knownSeed);
+    if (findOutcome(runFactory.apply(knownSeed), expectedInvariant)
+        .filter(Violation.class::isInstance)
+        .isPresent()) {
+      return;
+    }
+    Map<Long, Double> probabilities =
+        SEEDS.parallelStream()
+            .collect(
+                Collectors.toMap(
+                    seed -> seed,
+                    seed -> runFactory.apply(seed).computeFaultProbability(faultNames)));
+    assertViolated(
+        SEEDS.stream()
+            .sorted(Comparator.comparing(probabilities::get, Comparator.reverseOrder()))
+            .toList(),
+        runFactory,
+        expectedInvariant);
   }
 
   /** For a violation that is rare among all faults, or that another invariant usually precedes. */
   private static void assertDetected(
       Supplier<PlantedBug> bugFactory, Class<?> expectedInvariant, Set<String> faultNames) {
     assertViolated(
+        SEEDS,
         seed -> new SeededRun(seed, bugFactory.get()).restrictRun(faultNames, expectedInvariant),
         expectedInvariant);
   }
 
-  /** Completes each batch, so that the result does not depend on the number of cores. */
+  /**
+   * The first of {@code seeds} that violates the invariant or throws something else decides, so the
+   * result does not depend on the number of cores.
+   */
   private static void assertViolated(
-      LongFunction<SeededRun> runFactory, Class<?> expectedInvariant) {
-    boolean detected = false;
-    for (long start = 1;
-        !detected && start <= SeedRunner.CI_SEED_COUNT;
-        start += BATCH_SEED_COUNT) {
-      detected =
-          LongStream.rangeClosed(
-                      start, Math.min(start + BATCH_SEED_COUNT - 1, SeedRunner.CI_SEED_COUNT))
-                  .parallel()
-                  .filter(seed -> violatesInvariant(runFactory.apply(seed), expectedInvariant))
-                  .count()
-              > 0;
-    }
-    assertThat(detected).as("a seed violates %s", expectedInvariant.getSimpleName()).isTrue();
+      List<Long> seeds, LongFunction<SeededRun> runFactory, Class<?> expectedInvariant) {
+    AtomicInteger nextIndex = new AtomicInteger();
+    NavigableMap<Integer, Throwable> outcomes = new ConcurrentSkipListMap<>();
+    Runnable worker =
+        () -> {
+          for (int index;
+              outcomes.isEmpty() && (index = nextIndex.getAndIncrement()) < seeds.size(); ) {
+            int seedIndex = index;
+            findOutcome(runFactory.apply(seeds.get(index)), expectedInvariant)
+                .ifPresent(outcome -> outcomes.put(seedIndex, outcome));
+          }
+        };
+    IntStream.rangeClosed(0, ForkJoinPool.getCommonPoolParallelism())
+        .parallel()
+        .forEach(index -> worker.run());
+    assertThat(outcomes).as("a seed violates %s", expectedInvariant.getSimpleName()).isNotEmpty();
+    assertThat(outcomes.firstEntry().getValue())
+        .as("seed=%d", seeds.get(outcomes.firstKey()))
+        .isInstanceOf(Violation.class);
   }
 
-  private static boolean violatesInvariant(SeededRun run, Class<?> invariant) {
+  /** Returns the expected violation, or an error that is no violation. */
+  private static Optional<Throwable> findOutcome(SeededRun run, Class<?> expectedInvariant) {
     try {
       run.run();
-      return false;
+      return Optional.empty();
     } catch (Violation violation) {
-      return violation.getInvariant() == invariant;
+      return violation.getInvariant() == expectedInvariant
+          ? Optional.of(violation)
+          : Optional.empty();
+    } catch (RuntimeException | AssertionError e) {
+      return Optional.of(e);
     }
   }
 }

@@ -97,6 +97,12 @@ public final class FaultInjector {
     simulation.getNetwork().addInterceptor(this::checkTriggers);
   }
 
+  /** Returns the probability that a fault of this run's bursts is one of {@code faultNames}. */
+  public double getProbability(Set<String> faultNames) {
+    return (double) weightedFaults.stream().map(Fault::name).filter(faultNames::contains).count()
+        / weightedFaults.size();
+  }
+
   /** Runs the simulation through one burst, and returns the quiet period that must follow. */
   public Duration runBurst() {
     restoreAtRandom();
