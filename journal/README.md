@@ -87,6 +87,7 @@ One file for each design decision, and one in [bugs](bugs) for each class of bug
 - [S3 over the same files](s3.md)
 - [Safety review of the rewrite](safety-review.md)
 - [Chain changes on separate machines](separate-chain-changes.md)
+- [The main job on 48 and on 400 machines](main-job-at-scale.md)
 - [Runs on separate machines](separate-machines.md)
 - [Deterministic simulator](simulator.md)
 - [Slow-node detection](slow-node-detection.md)
