@@ -164,6 +164,25 @@
         </plugins>
       </build>
     </profile>
+    <!-- Tests the S3 endpoint with outside clients. See docs/building.md. -->
+    <profile>
+      <id>s3-clients</id>
+      <build>
+        <plugins>
+          <plugin>
+            <artifactId>maven-failsafe-plugin</artifactId>
+            <configuration>
+              <environmentVariables>
+                <AWS_EC2_METADATA_DISABLED>true</AWS_EC2_METADATA_DISABLED>
+              </environmentVariables>
+              <systemPropertyVariables>
+                <chainfs.s3.clients>true</chainfs.s3.clients>
+              </systemPropertyVariables>
+            </configuration>
+          </plugin>
+        </plugins>
+      </build>
+    </profile>
     <!-- Tests the mount with the programs of .ci/install-mount-programs. -->
     <profile>
       <id>mount-programs</id>

@@ -22,3 +22,30 @@ The namespace had a tree, conditions on IDs and lengths, and `concat`. An earlie
 
 A reader holds a file ID, and an overwrite frees that file. Its `FILE_NOT_FOUND` then says nothing about the key. So only a lookup by path may become `NoSuchKey`:
 a Get opens the path again until it has sent a byte, a copy starts again, and a Head is one query. `S3ObjectIT.keyIsNeverAbsentDuringOverwrites` runs all three beside a writer.
+
+## Outside clients
+
+The AWS CLI, boto3, rclone, Polars, pyarrow and deltalake passed at their first run, and again with a gateway and a storage node killed in the middle of their traffic.
+S3A passes 163 of Hadoop's 186 contract tests, also with seven such kills. The other 23 are skipped, because S3A lacks the feature or differs itself.
+
+ceph/s3-tests ran from outside the project: `test_s3.py` and `test_headers.py`, without the markers and names of unsupported features, and without `fails_on_aws`.
+Of those 249 tests, 188 passed in the first complete run, and one skipped itself.
+
+| Failures | Cause | Result |
+|---|---|---|
+| Every cleanup, before that run | `x-amz-bypass-governance-retention` was refused | Fixed: without object locks it has no effect |
+| 2 | A malformed checksum gave `InvalidRequest` | Fixed: `BadDigest` |
+| 15 | ACLs, mostly in the test's setup | Unsupported |
+| 11 | GetObjectAttributes | Unsupported; Head with `partNumber` and ListParts have its data |
+| 5 | Versioning | Unsupported |
+| 5 | Both `a` and `a/b`, or content under `a/` | Documented difference |
+| 2 | `If-None-Match` with an ETag on a write | Refused with `NotImplemented` |
+| 1 | Another user may read a bucket | Documented: no permission is checked without TLS |
+| 3 | A part number beyond the last gives 416 `InvalidPartNumber`, not 400 `InvalidPart` | Kept |
+| 1 | A completion names one part twice | Kept: `InvalidPartOrder` |
+| 1 | A negative `X-Amz-Expires` gives 400, not 403 | Kept |
+| 1 | An error has no `RequestId` | Kept: no log has such an ID |
+| 1 | A key with U+008A gives 404, not 400 | Kept: it is valid UTF-8 |
+| 2 | botocore shows a non-ASCII header as Latin-1, and an encoded `Prefix` of a version 1 listing undecoded | Kept: the bytes are those that it sent, and it asked for the encoding |
+| 7 | The test cannot make this botocore send its malformed header | No request with that header was sent |
+| 1 | The test expects a server without buckets | The cluster had other buckets |

@@ -76,7 +76,7 @@ enum Operation {
       Pattern.compile(
           "x-amz-(algorithm|credential|date|expires|signature|signedheaders|content-sha256|trailer"
               + "|decoded-content-length|sdk-checksum-algorithm|checksum-(algorithm|mode|type)|meta-.*"
-              + "|api-version|optional-object-attributes|request-payer|security-token|tagging-directive|te|user-agent)");
+              + "|api-version|bypass-governance-retention|optional-object-attributes|request-payer|security-token|tagging-directive|te|user-agent)");
 
   /** The values that select what the endpoint does anyway. */
   private static final Map<String, Set<String>> DEFAULT_VALUES =

@@ -184,8 +184,7 @@ final class Payload {
   }
 
   private void expectChecksum(ChecksumAlgorithm algorithm, String base64) throws S3Exception {
-    expectValue(
-        algorithm, algorithm.decodeValue(base64, S3Error.INVALID_REQUEST), S3Error.BAD_DIGEST);
+    expectValue(algorithm, algorithm.decodeValue(base64, S3Error.BAD_DIGEST), S3Error.BAD_DIGEST);
   }
 
   private void expectValue(ChecksumAlgorithm algorithm, byte[] value, S3Error error) {
