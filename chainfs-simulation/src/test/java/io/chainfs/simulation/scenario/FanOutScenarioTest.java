@@ -58,4 +58,21 @@ class FanOutScenarioTest extends Scenario {
     assertThat(file.locateChain()).containsAll(reachableMembers).doesNotContain(cutOff);
     file.closeAndVerify();
   }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void bytesThatAPausedWriterHasNotSentToOneMemberLeaveItsCopyReadable(int memberIndex) {
+    file.writeAndFlush(100);
+    List<StorageHost> otherMembers = new ArrayList<>(file.locateChain());
+    StorageHost shortest = otherMembers.remove(memberIndex);
+    file.startFlush(50);
+    holdNextFrame(matchDataPacketTo(shortest));
+    file.getClient().pause();
+    simulation.runFor(Duration.ofMillis(100));
+    long length = file.verifyContent();
+
+    otherMembers.forEach(StorageHost::crash);
+
+    assertThat(file.verifyContent()).isEqualTo(length).isEqualTo(100);
+  }
 }

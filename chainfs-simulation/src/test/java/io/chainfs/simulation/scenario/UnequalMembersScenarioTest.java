@@ -26,8 +26,10 @@ class UnequalMembersScenarioTest extends Scenario {
     file.startFlush(50);
     simulation.runFor(Duration.ofMillis(10));
     file.getClient().pause();
-    var status =
-        cluster.startClient("reader").getClient().getStatus(file.getPath(), LengthMode.FLUSHED);
+    // A reader that reaches all members takes the shortest length.
+    var reader = cluster.startClient("reader");
+    chain.subList(1, 3).forEach(host -> network.partition(reader.getName(), host.getName()));
+    var status = reader.getClient().getStatus(file.getPath(), LengthMode.FLUSHED);
     var request = holdNextFrame(frame -> frame.isRequest(NamespaceMethods.RECORD_VISIBLE_LENGTH));
     assertThat(request.parseRequest(NamespaceMethods.RECORD_VISIBLE_LENGTH).getAnswer().getLength())
         .isEqualTo(150);

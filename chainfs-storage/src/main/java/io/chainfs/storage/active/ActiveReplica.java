@@ -38,6 +38,7 @@ public final class ActiveReplica {
   private long replicatedLength;
   private long highestStamp;
   private boolean restarted;
+  private boolean fanOut;
 
   ActiveReplica(Replica replica, LengthWitness witness) {
     this.replica = replica;
@@ -75,6 +76,15 @@ public final class ActiveReplica {
     if (!restarted) {
       witness.recordReplica(replica.getReplicaId(), highestStamp, visibleLength);
     }
+  }
+
+  /** Returns whether the latest stream's writer sends to each member itself. */
+  public boolean isFanOut() {
+    return fanOut;
+  }
+
+  public void setFanOut(boolean fanOut) {
+    this.fanOut = fanOut;
   }
 
   /** Records an ack of the head, which shows that every member has this visible length. */

@@ -29,6 +29,7 @@ final class ReplicatedLength {
     stamp = request.getPipeline().getStamp();
     memberIndex = request.getMemberIndex();
     known = !request.getFanOut();
+    active.setFanOut(request.getFanOut());
     if (known) {
       active.confirmReplicated(stamp, 0);
     }

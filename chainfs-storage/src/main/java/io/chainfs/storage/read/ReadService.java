@@ -241,6 +241,7 @@ public final class ReadService {
         && (preferReplicated || active.getReplicatedLength() == active.getVisibleLength())) {
       return response.setLength(active.getReplicatedLength()).setReplicated(true).build();
     }
+    response.setFanOut(active.isFanOut());
     return access
         .checkServing()
         .signLength(request.getBlockId(), response.setLength(active.getVisibleLength()).build());

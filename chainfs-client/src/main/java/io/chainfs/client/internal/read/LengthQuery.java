@@ -15,9 +15,13 @@ import io.chainfs.protocol.message.LocatedBlock;
 import io.chainfs.protocol.message.RecordVisibleLengthRequest;
 import io.chainfs.protocol.message.ReplicaLength;
 import io.chainfs.protocol.message.ReplicaLocation;
+import io.chainfs.transport.EventLoop;
 import io.chainfs.transport.TrafficClass;
 import java.time.Duration;
+import java.util.Comparator;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BinaryOperator;
 
 /**
  * Asks the members of an open block for its length, until one that has not restarted answers.
@@ -50,6 +54,40 @@ final class LengthQuery implements HedgedCall.Operation<ReplicaLength> {
   /** Completes with a length that covers every flushed byte of the block. */
   CompletableFuture<ReplicaLength> start() {
     return HedgedCall.start(context, context.selector().orderReplicas(block), this);
+  }
+
+  /**
+   * Completes with the shortest certain answer within the hedge delay, if the log uses fan-out. One
+   * member may have unflushed bytes that the others never get, and a recorded length that includes
+   * those is readable only while it runs.
+   */
+  CompletableFuture<ReplicaLength> findShortestAnswer(ReplicaLength answer) {
+    if (!answer.getFanOut() || answer.getLength() <= getMinimumLength()) {
+      return completedFuture(answer);
+    }
+    List<CompletableFuture<ReplicaLength>> answers =
+        block.getReplicasList().stream()
+            .map(
+                replica ->
+                    requestLength(replica)
+                        .handle(
+                            (other, error) -> error == null && isCertain(other) ? other : answer))
+            .toList();
+    CompletableFuture<Void> answered =
+        CompletableFuture.allOf(answers.toArray(CompletableFuture<?>[]::new));
+    EventLoop.Timer timer = context.loop().schedule(getHedgeDelay(), () -> answered.complete(null));
+    return answered.thenApply(
+        unused -> {
+          timer.cancel();
+          return answers.stream()
+              .map(other -> other.getNow(answer))
+              .reduce(answer, BinaryOperator.minBy(Comparator.comparing(ReplicaLength::getLength)));
+        });
+  }
+
+  private boolean isCertain(ReplicaLength answer) {
+    return answer.getLength() >= block.getLength()
+        && (!answer.getRestarted() || answer.getSealed());
   }
 
   int getRestartedAnswerCount() {

@@ -55,6 +55,7 @@ final class LengthResolution {
     LengthQuery query = new LengthQuery(context, block, retries, 0, Duration.ZERO);
     query
         .start()
+        .thenCompose(query::findShortestAnswer)
         .whenComplete(
             (answer, error) -> {
               if (error == null) {
