@@ -9,6 +9,9 @@ import org.jspecify.annotations.Nullable;
  * Decides whether the peer of one connection answers, and measures its round trips. It counts timer
  * ticks instead of elapsed time, so a pause of this process is not taken for the peer's silence. A
  * link that has been quiet for the timeout gets a ping, and is silent after half as long again.
+ *
+ * <p>A link with a short round trip and prompt acks is <em>fast</em>, and has a shorter timeout.
+ * Each needless ping or silence uses a budget, without which the link is not fast.
  */
 final class LinkLiveness {
   /** The connection that is watched. */
@@ -29,6 +32,15 @@ final class LinkLiveness {
   private static final long MIN_TIMEOUT_NANOS = 2 * MIN_TICK_NANOS;
   private static final long MAX_TIMEOUT_NANOS = Duration.ofSeconds(2).toNanos();
   private static final int ROUND_TRIP_FACTOR = 3;
+
+  private static final long FAST_TICK_NANOS = Duration.ofMillis(2).toNanos();
+  private static final long FAST_TIMEOUT_NANOS = 2 * FAST_TICK_NANOS;
+  private static final long MAX_FAST_ROUND_TRIP_NANOS = FAST_TICK_NANOS / 2;
+
+  // The budget refills in real time.
+  private static final long BUDGET_NANOS = Duration.ofSeconds(1).toNanos();
+  private static final long PING_COST_NANOS = BUDGET_NANOS / 10;
+  private static final long SILENCE_COST_NANOS = BUDGET_NANOS / 2;
 
   /** Covers the TCP and TLS handshakes. */
   private static final long FIRST_TIMEOUT_NANOS = Duration.ofMillis(50).toNanos();
@@ -51,6 +63,15 @@ final class LinkLiveness {
   /** The sum of the ticks since the last frame, or since the start of the wait for one. */
   private long quietTickNanos;
 
+  /** Changes only when a frame arrives, so that one rule judges a whole quiet period. */
+  private boolean fast;
+
+  /** On a fast link, the part of {@link #quietTickNanos} in which a stream has waited. */
+  private long waitTickNanos;
+
+  private boolean shortRoundTrip;
+  private long refillEndNanos;
+
   private boolean pingPending;
   private long pingNanos;
 
@@ -62,6 +83,7 @@ final class LinkLiveness {
   LinkLiveness(EventLoop loop, Link link) {
     this.loop = loop;
     this.link = link;
+    refillEndNanos = loop.nanoTime();
   }
 
   /** Called after sending a frame that may need an answer. */
@@ -69,6 +91,7 @@ final class LinkLiveness {
     if (!ticking && !stopped) {
       ticking = true;
       quietTickNanos = 0;
+      waitTickNanos = 0;
       cancelTimer();
       scheduleTick();
       if (!calibrated) {
@@ -88,7 +111,16 @@ final class LinkLiveness {
   }
 
   void recordFrame() {
+    if (waitTickNanos > FAST_TIMEOUT_NANOS) {
+      long nowNanos = loop.nanoTime();
+      refillEndNanos =
+          nowNanos
+              + Math.max(0, refillEndNanos - nowNanos)
+              + (silent ? SILENCE_COST_NANOS : PING_COST_NANOS);
+      updateMode(nowNanos);
+    }
     quietTickNanos = 0;
+    waitTickNanos = 0;
     if (silent || !answered) {
       silent = false;
       answered = true;
@@ -116,6 +148,16 @@ final class LinkLiveness {
       sendPing();
     }
     calibrated |= previousNanos > 0 || !pingPending;
+    shortRoundTrip =
+        previousNanos > 0 && Math.min(previousNanos, roundTripNanos) <= MAX_FAST_ROUND_TRIP_NANOS;
+    updateMode(nowNanos);
+  }
+
+  private void updateMode(long nowNanos) {
+    fast =
+        shortRoundTrip
+            && timeoutNanos == MIN_TIMEOUT_NANOS
+            && refillEndNanos - nowNanos < BUDGET_NANOS;
   }
 
   void stop() {
@@ -155,6 +197,8 @@ final class LinkLiveness {
   private void runTick() {
     long quietNanos = quietTickNanos;
     quietTickNanos += getTickNanos();
+    long waitNanos = waitTickNanos;
+    waitTickNanos = fast && link.isAwaitingAck() ? waitNanos + FAST_TICK_NANOS : 0;
     boolean quiet = quietNanos >= timeoutNanos;
     if (quiet && !pingPending && !link.isAwaitingAck()) {
       ticking = false;
@@ -163,12 +207,16 @@ final class LinkLiveness {
     }
     scheduleTick();
     if (!pingPending) {
-      if (quiet || loop.nanoTime() - pingNanos >= BUSY_PING_NANOS) {
+      if (quiet
+          || waitTickNanos > FAST_TIMEOUT_NANOS
+          || loop.nanoTime() - pingNanos >= BUSY_PING_NANOS) {
         sendPing();
       }
     } else if (quietNanos >= CLOSE_TIMEOUT_NANOS) {
       link.close();
-    } else if (!silent && quietNanos >= (calibrated ? timeoutNanos * 3 / 2 : FIRST_TIMEOUT_NANOS)) {
+    } else if (!silent
+        && (waitNanos > FAST_TIMEOUT_NANOS
+            || quietNanos >= (calibrated ? timeoutNanos * 3 / 2 : FIRST_TIMEOUT_NANOS))) {
       silent = true;
       link.onLivenessChanged();
     }
@@ -179,7 +227,9 @@ final class LinkLiveness {
   }
 
   private long getTickNanos() {
-    return Math.min(MAX_TICK_NANOS, timeoutNanos / MIN_TIMEOUT_NANOS * MIN_TICK_NANOS);
+    return fast && !silent
+        ? FAST_TICK_NANOS
+        : Math.min(MAX_TICK_NANOS, timeoutNanos / MIN_TIMEOUT_NANOS * MIN_TICK_NANOS);
   }
 
   /** Ticks fall on multiples of their interval, so all links of a loop share one wake-up. */

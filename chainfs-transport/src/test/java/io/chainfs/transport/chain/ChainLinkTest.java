@@ -69,6 +69,27 @@ class ChainLinkTest {
   }
 
   @Test
+  void linkWithPromptAcksFindsSilenceWithin10Milliseconds() {
+    awaitingAck = false;
+    simulation.runFor(Duration.ofSeconds(5));
+    head.pause();
+    awaitingAck = true;
+    link.sendEmptyPacket(0, 0, 0);
+    simulation.runFor(Duration.ofMillis(10));
+
+    assertThat(silenceChanges).containsExactly(true);
+  }
+
+  @Test
+  void linkWithSlowAcksSoonReturnsToTheLongTimeout() {
+    pingCount = 0;
+    simulation.runFor(Duration.ofSeconds(10));
+
+    // One ping per 15 ms, and at most 10 per second from the budget.
+    assertThat(pingCount).isLessThan(667 + 100);
+  }
+
+  @Test
   void ownPauseIsNotThePeersSilence() {
     // The answer ends any quiet period from before the pause.
     link.sendPing();

@@ -22,9 +22,9 @@ public final class WriteSettings {
   public static final Setting<Duration> ACK_TIMEOUT =
       Setting.ofDuration(
               "client.write.ack.timeout",
-              "15ms",
+              "6ms",
               "How long a silent member may delay a flush before the writer asks the leader for a new chain, or three typical flushes if that is longer. The leader grants it if the member does not answer a probe either.")
-          .withRange("10ms", "60s");
+          .withRange("5ms", "60s");
 
   /** Stays accepted, because the configuration files of 0.4.0 may set it. */
   public static final Setting<String> LOG_RECOVERY =
