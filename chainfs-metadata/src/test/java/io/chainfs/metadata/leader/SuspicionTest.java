@@ -12,7 +12,7 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** Without a ready standby, a suspect must be silent for as long as its copies would take. */
+/** A change that copies the block needs a cause in proportion to its copies. */
 class SuspicionTest {
   private final LeaderFixture cluster = new LeaderFixture(6, Map.of("block.size", "128MiB"));
   private final OpenWriterResponse writer = cluster.writeOpenFile("/log", 0, 0, 0);
@@ -36,6 +36,27 @@ class SuspicionTest {
     cluster.simulation.runUntil(pipeline::isDone, Duration.ofMillis(timeoutMillis));
 
     assertThat(cluster.getMembers(pipeline.join())).hasSize(3).doesNotContain(suspect);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"40,false", "2,true", "0,true"})
+  void bulkStreamLeavesASlowMemberOnlyIfItsBlockIsNotFullSoon(
+      long mebibytesPerSecond, boolean expectedMove) {
+    assertThat(requestBulkMove(40).getStamp()).isZero();
+    cluster.runForSeconds(1);
+
+    assertThat(requestBulkMove(40 + mebibytesPerSecond).getStamp() > 0).isEqualTo(expectedMove);
+  }
+
+  private Pipeline requestBulkMove(long ackedMebibytes) {
+    return cluster.simulation.await(
+        cluster.allocatePipeline(
+            AllocatePipelineRequest.newBuilder()
+                .setHandle(writer.getHandle())
+                .setAckedLength(ackedMebibytes << 20)
+                .addSuspectStorageIds(suspect.storageId)
+                .setPlanned(true)
+                .setBulk(true)));
   }
 
   private CompletableFuture<Pipeline> suspectPausedMember(long ackedMebibytes, int streamCount) {

@@ -22,17 +22,15 @@ import org.jspecify.annotations.Nullable;
 
 /** Decides whether a writer gets the pipeline that it asks for. */
 public final class PipelineAllocator {
-  /**
-   * A node's chains share a few spares. Longer copies to those would queue for longer than a new
-   * connection takes, so they spread over all nodes.
-   */
-  private static final long MAX_SPARE_COPY_BYTES = 8 << 20;
+  /** A longer copy takes more time than a new connection, or than a few requests to the leader. */
+  private static final long MAX_SHORT_COPY_BYTES = 8 << 20;
 
   private final LeaderRuntime runtime;
   private final NodeRegistry registry;
   private final ChainPlanner planner;
   private final StandbyManager standbys;
   private final SuspicionCheck suspicions;
+  private final BulkMoves bulkMoves;
 
   public PipelineAllocator(
       LeaderRuntime runtime,
@@ -45,6 +43,7 @@ public final class PipelineAllocator {
     this.planner = planner;
     this.standbys = standbys;
     this.suspicions = suspicions;
+    bulkMoves = new BulkMoves(runtime);
   }
 
   /** Returns the request with the suspects that probes confirm, or nothing if they refute them. */
@@ -71,6 +70,14 @@ public final class PipelineAllocator {
     if (block == null) {
       return planner.choosePipeline(null, blockSize, request, null);
     }
+    boolean longCopy = request.getAckedLength() > MAX_SHORT_COPY_BYTES;
+    if (request.getPlanned()
+        && request.getBulk()
+        && longCopy
+        && hasRunningMembers(block)
+        && bulkMoves.deferMove(block, request.getAckedLength())) {
+      return List.of();
+    }
     // The chain of a planned move works, so it stays until the change copies no block.
     boolean deferrable =
         request.getPlanned()
@@ -88,7 +95,8 @@ public final class PipelineAllocator {
     if (deferrable && ready) {
       keepOneLeavingMember(block, planned);
     }
-    if (request.getAckedLength() > MAX_SPARE_COPY_BYTES) {
+    if (longCopy) {
+      // A node's chains share a few spares, on which their copies would queue.
       planned.clearSpareStorageIds();
     }
     List<Node> chain = planner.choosePipeline(block, blockSize, planned.build(), standby);
