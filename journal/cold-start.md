@@ -25,3 +25,13 @@ A node now repeats its warm-up up to ten times, within 3 s. That halves the exce
 
 A new JVM that starts 2,000 writers in one instant needs seconds by itself. Its compiler threads probably starve among 2,000 runnable threads, and profiled code shares its counters among 32 cores.
 A warm-up inside the client library was not built: it would need a storage node in the application's process, and would not compile the application's own code.
+
+## The price: a slower start
+
+The start of 12 nodes on 32 cores had been reported at over 11 s, against 4 s for 0.4.0. Six starts on a quiet machine took 5.6 to 7.2 s. A node's JVM needs 1.6 s, and its ten rounds 3.2 to 3.7 s,
+while the leader serves after about 3.4 s. The 11 s were not reproduced.
+
+A node now registers after the first round that ends later than 1 s. It runs the others beside its registration, until 3 s have passed or a stream opens.
+That should save up to 2 s, and a new client needs about as long to start. **Neither the start nor the first tail was measured after this change.**
+
+For the first tail, these suspects are untested: the warm-up follows no standby and runs no bulk stream, and the members' own warm-ups run until 5 to 6 s after the start returns.

@@ -22,3 +22,11 @@ so all findings still come from the unchanged comparison of records. Periodic co
 
 Rows from below feature level 5 have no length until their replica is copied, so the replicas of an upgraded cluster keep the old rate after a restart.
 A migration would write 300 million rows through the log, and was not built.
+
+## Results
+
+The step `inventory` of `ScaleBenchmark` ran with **400 simulated nodes** and 6 million replicas, on four cores that a test also saturated. Two runs took 72 and 64 s, which is 84,000 and 94,000 replicas per second.
+The old rate limit gives 1,200 s; that was not run. The pacing allows 60 s, because the last record page of a node costs as much as 8,000 index rows. For 750,000 replicas per node it allows 32 minutes, which is computed.
+
+The management loop was 44% busy, or about 5 us per replica with its other jobs. At the full 160,000 per second it would be near 80% on that host.
+Meanwhile the two calls of a pipeline recovery had a p99 of 67 and 46 ms. No run without the inventory was made for comparison.

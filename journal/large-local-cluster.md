@@ -192,3 +192,11 @@ The launcher now waits for the new session; `LocalNodeTest` covers it.
 **The real disk is the limit.** With standbys the job writes 550 MB/s. The device gave 440 to 650 MB/s for 20 s, and then 340 to 370 at 32 to 43 ms per write.
 400 nodes stored 362,000 records/s at a p99 of 17.8 s, with 9 chain changes, 7 of them for a member's disk. That run had rolls and 2.4 cores of steal time. 1,000 nodes gave no report within 240 s.
 The warm-ups then still wrote their journals to that disk, and now use shared memory.
+
+## What stands in the way on a real disk
+
+Without standbys, the logs write 360 MB/s, and about 407 with the journal's overhead of 1.13. That disk sustains 340 to 390, so no setting keeps the p99 at 1 s beyond its first 20 s.
+400 and 1,000 nodes have not been run since standbys yield to a congested journal.
+
+62 nodes with 250 writers on four cores of a very busy host reached 1,900 flushes/s at a p99 of 1.9 s, in one run. The profile of six nodes was flat: 60% in the loop, 16% in the journal's thread and 16% in the compiler.
+**61 of those 62 warm-ups ended at their timeout of 5 s,** which covers a whole round, because the launcher starts three JVMs per core there. Nodes then serve partly cold. A longer timeout is untried.

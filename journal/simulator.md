@@ -113,6 +113,7 @@ The other two ask the unrestricted faults for a rare violation: the first seeds 
 |---|---|
 | End a search at its first violation, instead of after a batch of 32 | 14 searches need under 10 seeds |
 | Order the seeds by their share of the relevant faults, which a cluster's start reveals | Seed 895 became the 37th. Seed 1,067 became only the 923rd, because its rollback is one fault of many. |
-| Try the last known seed first | One run for each of the two. Seed 1,067 survived about 50 commits. Otherwise the ordered search runs. |
+| Try the last known seed first | One run for each of the two. Seed 1,067 survived the changes of one rebase. Otherwise the ordered search runs. |
 
 The seeds, faults and invariants are unchanged. So is a weakness: with one hit in about 1,000 seeds, a change of the traffic can leave no seed that finds one of the two.
+One run of all 27 searches then took 160 s, with four threads on four cores that a benchmark shared. The old test was not timed there.
