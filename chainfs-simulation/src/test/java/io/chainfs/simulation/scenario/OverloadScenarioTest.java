@@ -3,6 +3,7 @@ package io.chainfs.simulation.scenario;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.chainfs.client.PipelineRecovery;
+import io.chainfs.protocol.NamespaceMethods;
 import io.chainfs.simulation.cluster.ClientHost;
 import io.chainfs.simulation.cluster.ClusterOptions;
 import io.chainfs.simulation.cluster.SimulatedCluster;
@@ -11,10 +12,13 @@ import io.chainfs.transport.simulation.CpuCosts;
 import io.chainfs.transport.simulation.Simulation;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.LongSummaryStatistics;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -108,6 +112,29 @@ class OverloadScenarioTest {
     assertThat(greedyBytes * 4).isGreaterThan(capacityBytesPerSecond / 2);
     assertThat(computeP99(logs)).isLessThan(undisturbedLatency.multipliedBy(2));
     assertThat(recoveries).isEmpty();
+  }
+
+  /** No chain can change, so no writer's detection frees credit for the others. */
+  @Test
+  void logsThatWaitForCreditDetectAFrozenMember() {
+    List<PacedLog> logs = startSeparateLogs(WRITER_COUNT);
+    Resource.DISK.applyLimit(cluster, CAPACITY_BYTES_PER_SECOND);
+    offerLoad(logs, 2 * CAPACITY_BYTES_PER_SECOND);
+    simulation.runFor(Duration.ofSeconds(2));
+    Set<String> requestingClients = new HashSet<>();
+    cluster
+        .getNetwork()
+        .addInterceptor(
+            frame -> {
+              if (frame.isRequest(NamespaceMethods.ALLOCATE_PIPELINE)) {
+                requestingClients.add(frame.getSource());
+              }
+            });
+
+    cluster.getStorageHosts().get(0).pause();
+    simulation.runFor(Duration.ofMillis(800));
+
+    assertThat(requestingClients).hasSize(WRITER_COUNT);
   }
 
   private ClientHost startClient(String name) {

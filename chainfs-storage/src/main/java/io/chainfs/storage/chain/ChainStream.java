@@ -70,6 +70,7 @@ final class ChainStream implements ChainLink.StreamListener, ActiveReplica.Appen
   private boolean ackQueued;
   private boolean ticking;
   private int stalledTickCount;
+  private boolean silenceReported;
   private boolean creditWithheld;
   private long creditWaitStartNanos;
 
@@ -344,6 +345,7 @@ final class ChainStream implements ChainLink.StreamListener, ActiveReplica.Appen
     if (downstream != null && downstream.isSilent()) {
       flags |= AckFrames.getSilentMemberFlag(memberIndex + 1);
     }
+    silenceReported = hasSilentMember();
     long timings =
         MemberTimings.prependMember(
             downstreamTimings,
@@ -360,6 +362,10 @@ final class ChainStream implements ChainLink.StreamListener, ActiveReplica.Appen
   /** Reports a stall, or a smaller window, upstream. Returns whether another tick is needed. */
   boolean onTick() {
     boolean reportDue = isStallReportDue(stalledTickCount++);
+    if (hasSilentMember()) {
+      reportDue |= !silenceReported;
+      window.suspendAdmission();
+    }
     if (window.expireAdmission(StreamTicker.INTERVAL.toNanos()) || reportDue) {
       requestAck();
     }
@@ -466,11 +472,21 @@ final class ChainStream implements ChainLink.StreamListener, ActiveReplica.Appen
     }
   }
 
-  /** A stream that waits for admission learns the status with its credit. */
+  /**
+   * A stream that waits for admission learns the status with its credit, except for a silence that
+   * lasts until the next tick.
+   */
   private void reportStatus() {
-    if (!window.isWaiting()) {
+    if (!window.isWaiting() || silenceReported) {
       requestAck();
+    } else {
+      startTicking();
     }
+  }
+
+  private boolean hasSilentMember() {
+    return downstream != null
+        && (downstream.isSilent() || AckFrames.getSilentMember(downstreamFlags) >= 0);
   }
 
   private void onAdmitted() {

@@ -123,6 +123,13 @@ final class CreditWindow {
     return unused;
   }
 
+  /** Gives up the share of a stream whose chain has a silent member, and so cannot use it. */
+  void suspendAdmission() {
+    if (isAdmitted() && getUnackedBytes() > 0) {
+      changeState(State.DRAINING);
+    }
+  }
+
   /** Must be the last call that changes the window. */
   void release() {
     allocator.addWindowCount(-1);

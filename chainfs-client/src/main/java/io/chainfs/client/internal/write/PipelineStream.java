@@ -22,6 +22,14 @@ final class PipelineStream implements StreamLinks.Listener {
   /** An older ack does not show that the members still run. */
   private static final long MAX_ACK_AGE_NANOS = Duration.ofMillis(100).toNanos();
 
+  /**
+   * A wait for credit that is shorter than this, or than 5/4 of the previous one, causes no ping.
+   */
+  private static final long MIN_CREDIT_PING_NANOS = Duration.ofMillis(100).toNanos();
+
+  /** The interval at which an idle link is pinged anyway. */
+  private static final long MAX_CREDIT_PING_NANOS = Duration.ofSeconds(2).toNanos();
+
   private final WriteContext context;
   private final BlockSequence file;
   private final BlockRange range;
@@ -44,6 +52,10 @@ final class PipelineStream implements StreamLinks.Listener {
   /** Whether the current wait has seen an event without progress. */
   private boolean delayed;
 
+  /** The duration of the last completed wait for credit. */
+  private long creditWaitNanos;
+
+  private boolean pingScheduled;
   private boolean checkScheduled;
   private boolean ended;
   private @Nullable ChainFault failure;
@@ -97,8 +109,12 @@ final class PipelineStream implements StreamLinks.Listener {
       }
       monitor.startWait();
     }
+    boolean awaitedCredit = isAwaitingOnlyCredit();
     requestedLength = length;
     long endLength = Math.min(length, getSendLimit());
+    if (awaitedCredit && sentLength < endLength) {
+      creditWaitNanos = context.loop().nanoTime() - lastAckNanos;
+    }
     while (sentLength < endLength) {
       sendPacket(endLength, endLength < length ? endLength : flushLength);
     }
@@ -107,6 +123,7 @@ final class PipelineStream implements StreamLinks.Listener {
       syncLength = sentLength;
     }
     watchSilence();
+    watchCreditWait();
   }
 
   /** Returns the reason to leave this chain, if any. */
@@ -203,6 +220,34 @@ final class PipelineStream implements StreamLinks.Listener {
 
   private boolean isAwaitingAck() {
     return ackedLength < syncLength || sentLength < requestedLength;
+  }
+
+  private boolean isAwaitingOnlyCredit() {
+    return !bulk && ackedLength == sentLength && sentLength < requestedLength;
+  }
+
+  /** Pings during an unusually long wait for credit, because a frozen head grants none. */
+  private void watchCreditWait() {
+    if (pingScheduled || ended || !isAwaitingOnlyCredit()) {
+      return;
+    }
+    pingScheduled = true;
+    long waitStartNanos = lastAckNanos;
+    long delayNanos =
+        Math.max(
+            Math.max(MIN_CREDIT_PING_NANOS, creditWaitNanos * 5 / 4),
+            context.loop().nanoTime() - waitStartNanos);
+    context
+        .loop()
+        .schedule(
+            Duration.ofNanos(Math.min(MAX_CREDIT_PING_NANOS, delayNanos)),
+            () -> {
+              pingScheduled = false;
+              if (!ended && lastAckNanos == waitStartNanos && isAwaitingOnlyCredit()) {
+                links.sendPing();
+              }
+              watchCreditWait();
+            });
   }
 
   Pipeline getPipeline() {

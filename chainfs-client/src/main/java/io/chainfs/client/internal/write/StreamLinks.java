@@ -67,6 +67,12 @@ final class StreamLinks {
     }
   }
 
+  void sendPing() {
+    for (Member member : members) {
+      member.link.sendPing();
+    }
+  }
+
   void end(int finalPacketFlags, long offset) {
     standbyRelease.run();
     for (Member member : members) {
