@@ -31,8 +31,9 @@ final class Errnos {
           switch (opcode) {
             // Programs take EINVAL from fsync to mean that the file needs none.
             case READ, WRITE, FSYNC, FLUSH -> Errno.EIO;
-            // The move crosses the boundary of a directory with snapshots, so mv must copy.
-            case RENAME, RENAME2 -> Errno.EXDEV;
+            // The move leaves a directory with snapshots. After EXDEV, mv would copy and delete,
+            // and lose what a writer appends meanwhile.
+            case RENAME, RENAME2 -> Errno.EPERM;
             default -> Errno.EINVAL;
           };
       case LIMIT_EXCEEDED ->

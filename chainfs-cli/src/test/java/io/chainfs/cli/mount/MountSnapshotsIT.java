@@ -36,10 +36,10 @@ class MountSnapshotsIT {
               printf ' new' >>file
               if (printf x >>.snapshot/first/file) 2>/dev/null || rm -f .snapshot/first/file 2>/dev/null; then exit 1; fi
               cp -p .snapshot/first/file restored
-              mv file ../moved
-              echo $(ls -A) $(ls .snapshot) $(cat restored) $(stat -c %a restored) $(cat ../moved)
+              if mv file ../moved 2>/dev/null || test -e ../moved; then exit 1; fi
+              echo $(ls -A) $(ls .snapshot) $(cat restored) $(stat -c %a restored) $(cat file)
               """);
-      assertThat(output.strip()).isEqualTo("restored first old 640 old new");
+      assertThat(output.strip()).isEqualTo("file restored first old 640 old new");
     }
   }
 }
