@@ -24,7 +24,11 @@ The price is that nothing may leave a root, because its later changes would not 
 | A deletion recovers the lease, as the trash does | If all members are lost, that recovery never ends | The inode is freed once no snapshot needs it, or its members are declared lost |
 | A reader sends a snapshot ID with the file ID | Every caller that keeps only the ID, such as the mount or a client of 0.4.0, would read the live file | Each snapshot reserves a range of IDs above 2^52. It omits the 2^43 or more IDs that each restore skips, so the IDs stay below 2^53. |
 
-Restores by earlier releases recorded no such gap. After one, the IDs exceed 2^53 from about the 500th snapshot on.
+Restores by earlier releases recorded no such gap. A model tester found that after one, the IDs exceeded 2^53 from the third snapshot on; by calculation they would overflow after about 5,000.
+The first snapshot now derives the gaps from the existing inodes (`FileIdGaps`).
+
+A mount first answered a rename out of a directory with snapshots with `EXDEV`. The same tester showed that `mv` of a log that was being written then lost synced bytes, in four of four runs:
+it copies, and deletes the original. The answer is now `EPERM` (`MountSnapshotsIT`).
 
 ## Open files
 

@@ -12,6 +12,7 @@ import io.chainfs.metadata.message.SnapshotRecord;
 import io.chainfs.metadata.message.SnapshotRoot;
 import io.chainfs.metadata.state.namespace.DirectoryEntry;
 import io.chainfs.metadata.state.namespace.ResolvedPath;
+import io.chainfs.metadata.state.snapshot.FileIdGaps;
 import io.chainfs.metadata.state.snapshot.SnapshotTable;
 import io.chainfs.metadata.state.store.Arguments;
 import io.chainfs.protocol.BlockIds;
@@ -107,6 +108,10 @@ public final class SnapshotCommands {
       }
     }
     SnapshotRoot.Builder root = getOrCreateRoot(rootId);
+    if (tables.counters.getLastSnapshotId() == 0) {
+      tables.counters.setFileIdGaps(
+          FileIdGaps.findGaps(tables.records, tables.counters.getLastFileId()));
+    }
     long fileIdCount = tables.counters.getFileIdCount();
     snapshots.storeSnapshot(
         SnapshotRecord.newBuilder()

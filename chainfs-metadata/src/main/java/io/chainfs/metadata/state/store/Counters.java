@@ -10,6 +10,7 @@ import io.chainfs.protocol.BlockIds;
 import io.chainfs.protocol.ChainFsException;
 import io.chainfs.protocol.message.ErrorCode;
 import io.chainfs.protocol.message.ReplicaReport;
+import java.util.List;
 
 /** The summary record: identifier counters, object counts, the token key and the state's clock. */
 public final class Counters {
@@ -39,8 +40,13 @@ public final class Counters {
     return summary.setLastFileId(getLastFileId() + 1).getLastFileId();
   }
 
-  private long getLastFileId() {
+  public long getLastFileId() {
     return Math.max(ROOT_ID, summary.getLastFileId());
+  }
+
+  /** Changes the IDs of all files in snapshots, so it must precede the first snapshot. */
+  public void setFileIdGaps(List<FileIdGap> gaps) {
+    summary.clearFileIdGaps().addAllFileIdGaps(gaps);
   }
 
   /** Counts the file IDs that have been issued. */
