@@ -48,3 +48,9 @@ When 2,000 empty logs got their first bytes at once, their 2,000 jobs took 7 to 
 - An open log has no tag, so each restart, and each single sync, reads its whole prefix on both sides' disks.
 - A log that is over 8 MiB behind waits with the large files, of which eight are copied at a time.
 - Storage nodes that only the sync cannot reach enter the lag after up to 30 s.
+
+## Equal CRCs
+
+A model tester mirrored fixed-size records that end in their own CRC32C. The CRC32C of such a file does not depend on the payloads, so sync took a rotated log for a grown one, and kept a replaced file's old content.
+Storage nodes now also return the CRC32 of a range, and both must match (`replacesRecordsThatEndInTheirOwnChecksums`). Comparing the bytes would send every untagged prefix between the sites, and a cryptographic hash
+cannot be composed across different block boundaries. Someone who can write the source can still construct two contents with both CRCs equal.

@@ -334,13 +334,14 @@ public final class ChainFsInputStream extends InputStream {
             }));
   }
 
-  /** Returns the CRC32C of a range, which storage nodes read. No content is transferred. */
-  public int getChecksum(long startOffset, long endOffset) throws IOException {
+  /** Has storage nodes read a range. No content is transferred. */
+  public RangeChecksums getChecksums(long startOffset, long endOffset) throws IOException {
     checkOpen();
     if (startOffset < 0 || startOffset > endOffset || endOffset > getLength()) {
       throw createEofException(endOffset > getLength() ? endOffset : startOffset);
     }
-    return callReader(view -> view.computeRangeChecksum(startOffset, endOffset));
+    return callReader(
+        view -> view.computeRangeChecksums(startOffset, endOffset, RangeChecksums::new));
   }
 
   /** Frees the read-ahead memory, unless a read is using it. The stream remains usable. */

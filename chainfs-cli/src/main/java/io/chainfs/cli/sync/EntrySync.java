@@ -349,7 +349,7 @@ final class EntrySync {
       return true;
     }
     try (ChainFsInputStream copyInput = FileCopy.openVersion(copyPath.client(), copy)) {
-      return copyInput.getChecksum(0, copy.length()) == input.getChecksum(0, copy.length());
+      return copyInput.getChecksums(0, copy.length()).equals(input.getChecksums(0, copy.length()));
     }
   }
 

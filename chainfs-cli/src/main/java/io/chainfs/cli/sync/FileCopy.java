@@ -119,7 +119,7 @@ final class FileCopy {
     }
     if (startOffset < copy.length()) {
       try (ChainFsInputStream input = openVersion(client, copy)) {
-        int actual = input.getChecksum(startOffset, copy.length());
+        int actual = input.getChecksums(startOffset, copy.length()).crc32c();
         if (actual != (int) checksum.getValue()) {
           throw new IOException(
               "the destination's %s has crc32c=%08x from offset=%d, but the source has %08x"

@@ -1,5 +1,6 @@
 package io.chainfs.cli.sync;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -9,13 +10,20 @@ import io.chainfs.cli.testing.ClusterFixture;
 import io.chainfs.cli.testing.CommandRunner.Execution;
 import io.chainfs.cli.testing.CommandRunner.Result;
 import io.chainfs.client.ChainFsOutputStream;
+import io.chainfs.client.CreateOptions;
 import io.chainfs.client.FileStatus;
 import io.chainfs.protocol.Role;
 import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
+import java.util.zip.CRC32;
+import java.util.zip.CRC32C;
+import java.util.zip.Checksum;
 import org.junit.jupiter.api.Test;
 
 class SyncIT extends SyncTestBase {
@@ -41,6 +49,24 @@ class SyncIT extends SyncTestBase {
             "attributes " + root + "/empty",
             "0 created, 0 appended, 0 replaced, 0 renamed, 0 deleted, 0 B copied");
     assertTreesEqual();
+  }
+
+  @Test
+  void replacesRecordsThatEndInTheirOwnChecksums() throws IOException {
+    for (Supplier<Checksum> algorithm : List.<Supplier<Checksum>>of(CRC32C::new, CRC32::new)) {
+      for (String payload : List.of("old record", "new record")) {
+        Checksum checksum = algorithm.get();
+        checksum.update(payload.getBytes(UTF_8));
+        ByteBuffer record = ByteBuffer.allocate(14).order(ByteOrder.LITTLE_ENDIAN);
+        record.put(payload.getBytes(UTF_8)).putInt((int) checksum.getValue());
+        try (ChainFsOutputStream output =
+            source.create(root + "/records", CreateOptions.DEFAULT.withOverwrite(true))) {
+          output.write(record.array());
+        }
+        runSync();
+        assertThat(readFile(mirror, "records")).startsWith(payload);
+      }
+    }
   }
 
   @Test

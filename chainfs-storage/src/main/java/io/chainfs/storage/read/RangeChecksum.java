@@ -7,6 +7,7 @@ import io.chainfs.protocol.message.ReadReplicaResponse;
 import io.chainfs.transport.rpc.RpcReply;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import java.util.zip.CRC32;
 
 /** Reduces the verified chunks of a read to the checksum of exactly the requested range. */
 final class RangeChecksum {
@@ -19,6 +20,8 @@ final class RangeChecksum {
     try {
       int index = (int) (request.getOffset() - chunks.message().getOffset());
       int endIndex = index + request.getLength();
+      CRC32 crc32 = new CRC32();
+      Checksums.update(crc32, data, data.readerIndex() + index, request.getLength());
       int checksum = 0;
       while (index < endIndex) {
         int length =
@@ -31,7 +34,10 @@ final class RangeChecksum {
         index += length;
       }
       return new RpcReply<>(
-          ChecksumReplicaResponse.newBuilder().setChecksum(checksum).build(),
+          ChecksumReplicaResponse.newBuilder()
+              .setChecksum(checksum)
+              .setCrc32((int) crc32.getValue())
+              .build(),
           Unpooled.EMPTY_BUFFER);
     } finally {
       data.release();

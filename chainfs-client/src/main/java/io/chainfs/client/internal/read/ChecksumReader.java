@@ -5,12 +5,15 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import io.chainfs.protocol.ChainFsException;
 import io.chainfs.protocol.Checksums;
+import io.chainfs.protocol.CrcPolynomial;
 import io.chainfs.protocol.StorageMethods;
+import io.chainfs.protocol.message.ChecksumReplicaResponse;
 import io.chainfs.protocol.message.LocatedBlock;
 import io.chainfs.protocol.message.ReadReplicaRequest;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
 
 /** Composes a file's checksum from those of its ranges, which the storage nodes compute. */
@@ -18,7 +21,8 @@ final class ChecksumReader {
   private static final int RANGE_BYTES = 1 << 20;
   private static final int RANGES_PER_BATCH = 48;
 
-  record Checksum(long length, int crc32c) {}
+  /** {@code crc32} is absent if a node of release 0.4.0 has answered. */
+  record Checksum(long length, int crc32c, OptionalInt crc32) {}
 
   private record Range(long offset, CompletableFuture<Checksum> checksum) {}
 
@@ -38,7 +42,13 @@ final class ChecksumReader {
           .thenApply(
               reply -> {
                 reply.attachment().release();
-                return new Checksum(request.getLength(), reply.message().getChecksum());
+                ChecksumReplicaResponse response = reply.message();
+                return new Checksum(
+                    request.getLength(),
+                    response.getChecksum(),
+                    response.hasCrc32()
+                        ? OptionalInt.of(response.getCrc32())
+                        : OptionalInt.empty());
               });
     }
   }
@@ -53,10 +63,10 @@ final class ChecksumReader {
     endOffset = Math.min(maxLength, blocks.getLength());
   }
 
-  /** The result has the end offset, and the CRC32C of the bytes from {@code startOffset} on. */
+  /** The result has the end offset, and the checksums of the bytes from {@code startOffset} on. */
   CompletableFuture<Checksum> start(long startOffset) {
     blocks.markConsumed(endOffset);
-    return extendPrefix(new Checksum(Math.min(startOffset, endOffset), 0));
+    return extendPrefix(new Checksum(Math.min(startOffset, endOffset), 0, OptionalInt.of(0)));
   }
 
   private CompletableFuture<Checksum> extendPrefix(Checksum prefix) {
@@ -98,6 +108,7 @@ final class ChecksumReader {
   private static Checksum appendRanges(Checksum prefix, List<Range> ranges) {
     long length = prefix.length();
     int checksum = prefix.crc32c();
+    OptionalInt crc32 = prefix.crc32();
     for (Range range : ranges) {
       if (range.offset() != length) {
         break;
@@ -105,7 +116,13 @@ final class ChecksumReader {
       Checksum suffix = range.checksum().join();
       length += suffix.length();
       checksum = Checksums.concatenate(checksum, suffix.crc32c(), suffix.length());
+      crc32 =
+          crc32.isPresent() && suffix.crc32().isPresent()
+              ? OptionalInt.of(
+                  CrcPolynomial.CRC32.concatenate(
+                      crc32.getAsInt(), suffix.crc32().getAsInt(), suffix.length()))
+              : OptionalInt.empty();
     }
-    return new Checksum(length, checksum);
+    return new Checksum(length, checksum, crc32);
   }
 }

@@ -1,6 +1,7 @@
 package io.chainfs.client.internal.read;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import io.chainfs.client.internal.CallTimeout;
 import io.chainfs.protocol.ChainFsException;
@@ -131,11 +132,20 @@ public final class FileReader {
         .thenApply(checksum -> converter.apply(checksum.length(), checksum.crc32c()));
   }
 
-  /** Completes with the CRC32C of a range below the length. */
-  public CompletableFuture<Integer> computeRangeChecksum(long startOffset, long endOffset) {
+  /** Converts the CRC32C and the CRC32 of a range below the length. */
+  public <T> CompletableFuture<T> computeRangeChecksums(
+      long startOffset, long endOffset, BiFunction<Integer, Integer, T> converter) {
     return new ChecksumReader(context, blocks, endOffset)
         .start(startOffset)
-        .thenApply(ChecksumReader.Checksum::crc32c);
+        .thenCompose(
+            checksum ->
+                checksum.crc32().isPresent()
+                    ? completedFuture(
+                        converter.apply(checksum.crc32c(), checksum.crc32().getAsInt()))
+                    : failedFuture(
+                        new ChainFsException(
+                            ErrorCode.UNSUPPORTED_VERSION,
+                            "checksums of a range need storage nodes of release 0.5.0")));
   }
 
   /** Ends retries and following. The owner of each cursor resets it. */
