@@ -54,3 +54,8 @@ When 2,000 empty logs got their first bytes at once, their 2,000 jobs took 7 to 
 A model tester mirrored fixed-size records that end in their own CRC32C. The CRC32C of such a file does not depend on the payloads, so sync took a rotated log for a grown one, and kept a replaced file's old content.
 Storage nodes now also return the CRC32 of a range, and both must match (`replacesRecordsThatEndInTheirOwnChecksums`). Comparing the bytes would send every untagged prefix between the sites, and a cryptographic hash
 cannot be composed across different block boundaries. Someone who can write the source can still construct two contents with both CRCs equal.
+
+## A sync of the parent after a restore
+
+Only the destination's root was checked for another history. The same tester restored the source and synced the parent of the mirrored directory, which moved the only copies to the trash without a confirmation.
+The first sync into an existing directory now checks all directories below it before it changes anything (`restoreOfTheSourceChangesNothingUntilConfirmed`).

@@ -1,5 +1,7 @@
 package io.chainfs.cli.sync;
 
+import static java.util.Objects.requireNonNull;
+
 import io.chainfs.cli.client.RemotePath;
 import io.chainfs.cli.sync.SyncReport.Change;
 import io.chainfs.client.ChainFsInputStream;
@@ -276,6 +278,12 @@ final class EntrySync {
     long length = input.getReplicatedLength();
     long keptLength = copy != null && change == Change.APPEND ? copy.length() : 0;
     boolean contentEqual = change == Change.APPEND && keptLength == length;
+    if (copy == null && !options.dryRun) {
+      FileCopy transfer =
+          createTransfer(original, destination.createFile(copyPath.path(), original), 0);
+      context.report().recordChange(change, copyPath);
+      return transfer;
+    }
     if (!contentEqual) {
       context.report().recordChange(change, copyPath);
       if (options.dryRun) {
@@ -283,9 +291,7 @@ final class EntrySync {
         return null;
       }
     }
-    if (copy == null) {
-      return createTransfer(original, destination.createFile(copyPath.path(), original), 0);
-    }
+    requireNonNull(copy);
     if (change == Change.REPLACE) {
       try (StagedFile replacement = destination.replaceFile(copy, original)) {
         FileCopy transfer = new FileCopy(original, replacement.getOutput(), 0, context.report());

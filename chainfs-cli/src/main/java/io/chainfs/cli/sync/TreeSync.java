@@ -19,6 +19,8 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.NotDirectoryException;
 import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -77,7 +79,8 @@ final class TreeSync implements Closeable {
         sourceRoot.client().listDirectory(sourceRoot.path(), "", 1, LengthMode.SEALED);
     scheduler.submit(new Job("", Job.Pool.SCAN, Job.NO_CHANGE));
     scheduler.awaitIdle();
-    if (options.dryRun || !sourceRoot.equals(liveRoot)) {
+    // A snapshot has no events, and so no cursor.
+    if (options.dryRun || start.watchCursor().isEmpty()) {
       return;
     }
     // A rename can move an entry from the unlisted to the listed part.
@@ -204,9 +207,28 @@ final class TreeSync implements Closeable {
     }
     FileStatus root = SourceHistory.getDirectoryStatus(destinationRoot);
     history.checkDestination(root, options.confirmation);
+    if (root.originTag() == 0) {
+      checkSubdirectories(history);
+    }
     long tag = history.getDirectoryTag();
     if (!options.dryRun && root.originTag() != tag) {
       destination.setAttributes(root, new FileAttributes(null, null, null, null, null, tag));
+    }
+  }
+
+  /** An earlier sync may have mirrored a part of the destination from another history. */
+  private void checkSubdirectories(SourceHistory history) throws IOException {
+    Deque<RemotePath> directories = new ArrayDeque<>(List.of(destinationRoot));
+    while (!directories.isEmpty()) {
+      RemotePath directory = directories.pop();
+      directory.visitEntries(
+          LengthMode.SEALED,
+          entry -> {
+            if (entry.directory()) {
+              history.checkDestination(entry, options.confirmation);
+              directories.push(directory.resolve(entry.getName()));
+            }
+          });
     }
   }
 

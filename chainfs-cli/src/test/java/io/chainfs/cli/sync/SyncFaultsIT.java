@@ -141,6 +141,9 @@ class SyncFaultsIT extends SyncTestBase {
     }
     runner.expectError(1, createArguments("--delete"));
     runner.expectError(1, createArguments("--delete", "--follow", "--confirm-source=1"));
+    Result parentSync =
+        runner.runCommand("sync", "--delete", "chainfs://primary/", "chainfs://mirror/");
+    assertThat(readConfirmation(parentSync)).isEqualTo(confirmation);
     assertThat(describeTree(mirror, root)).isEqualTo(expected);
 
     runSync("--delete", confirmation);

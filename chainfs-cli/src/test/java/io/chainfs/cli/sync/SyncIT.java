@@ -190,6 +190,9 @@ class SyncIT extends SyncTestBase {
     writeFile(source, "new", "new");
     Map<String, String> expected = describeTree(source, root + "/.snapshot/first");
 
+    runner.expectSuccess(
+        "sync", sourceUri + "/.snapshot/first/directory", mirrorUri + "/directory");
+    assertThat(readFile(mirror, "directory/file")).isEqualTo("before");
     runSync("--snapshot=first");
     assertThat(describeTree(mirror, root)).isEqualTo(expected);
     assertThat(readFile(mirror, "log")).isEqualTo("flushed");
