@@ -43,7 +43,7 @@ public final class ReplicaCopy implements ActiveReplica.Appender {
    *
    * @param reserveBandwidth returns the nanoseconds to wait before reading a number of bytes
    * @param urgent whether the copy takes precedence over the flushes of other writers
-   * @param logged whether even a long copy goes to the journal, and not to the replica's file
+   * @param logged whether even a long copy goes to the journal, and not to the replica's file. It then prefers the first source for every range.
    */
   record Policy(
       Duration readTimeout, IntToLongFunction reserveBandwidth, boolean urgent, boolean logged) {}
@@ -251,7 +251,7 @@ public final class ReplicaCopy implements ActiveReplica.Appender {
 
   private List<ReplicaLocation> orderSources() {
     List<ReplicaLocation> order = new ArrayList<>(sources);
-    if (order.size() > 1 && rangeCount++ % 2 == 1) {
+    if (order.size() > 1 && !policy.logged() && rangeCount++ % 2 == 1) {
       Collections.swap(order, 0, 1);
     }
     if (!policy.urgent()) {

@@ -216,14 +216,6 @@ final class StandbyFollower implements ActiveReplica.Appender {
   }
 
   private void readBatch() {
-    // The rotation spreads the load, and keeps a connection to each source of a promotion. The last
-    // member may be a former standby, which has cached none of a backlog.
-    Collections.rotate(members, -1);
-    if (lagBytes > 0
-        && members.size() > 2
-        && members.get(0).equals(request.getSources(members.size() - 1))) {
-      Collections.rotate(members, -1);
-    }
     ReplicaLocation member = members.get(0);
     ReadBatchRequest read =
         ReadBatchRequest.newBuilder()
@@ -357,6 +349,9 @@ final class StandbyFollower implements ActiveReplica.Appender {
     } else {
       intervalNanos = state == State.READY ? computeIntervalNanos() : RETRY_DELAY.toNanos();
       caughtUpNanos = nowNanos;
+      // The rotation spreads the load, and keeps a connection to each source of a promotion. A new
+      // standby copies from the head, because later members may be former standbys without a cache.
+      Collections.rotate(members, -1);
       respond(State.READY);
     }
     successNanos = nowNanos;
@@ -377,6 +372,7 @@ final class StandbyFollower implements ActiveReplica.Appender {
       return;
     }
     settleCharge(0);
+    Collections.rotate(members, -1);
     if (loop.nanoTime() - successNanos >= LAG_TIMEOUT.toNanos()) {
       stop(error);
     } else {
