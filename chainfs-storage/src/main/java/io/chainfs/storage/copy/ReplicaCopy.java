@@ -43,7 +43,8 @@ public final class ReplicaCopy implements ActiveReplica.Appender {
    *
    * @param reserveBandwidth returns the nanoseconds to wait before reading a number of bytes
    * @param urgent whether the copy takes precedence over the flushes of other writers
-   * @param logged whether even a long copy goes to the journal, and not to the replica's file. It then prefers the first source for every range.
+   * @param logged whether even a long copy goes to the journal, and not to the replica's file. It
+   *     then prefers the first source for every range.
    */
   record Policy(
       Duration readTimeout, IntToLongFunction reserveBandwidth, boolean urgent, boolean logged) {}

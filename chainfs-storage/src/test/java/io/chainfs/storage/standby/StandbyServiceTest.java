@@ -1,6 +1,7 @@
 package io.chainfs.storage.standby;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.MessageLite;
@@ -33,6 +34,7 @@ import io.chainfs.storage.shard.Shard;
 import io.chainfs.storage.store.ReplicaStore;
 import io.chainfs.storage.store.ReplicaStores;
 import io.chainfs.storage.store.StoreFixture;
+import io.chainfs.transport.EventLoop;
 import io.chainfs.transport.chain.ChainLink;
 import io.chainfs.transport.chain.ChainLinkPool;
 import io.chainfs.transport.rpc.RpcClient;
@@ -42,6 +44,7 @@ import io.chainfs.transport.simulation.Simulation;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -57,7 +60,11 @@ class StandbyServiceTest {
   private static final int PACKET_BYTES = 16 << 10;
 
   private record Node(
-      SimulatedProcess process, Shard shard, ReplicaLocation location, MeterRegistry meters) {
+      SimulatedProcess process,
+      Shard shard,
+      ReplicaLocation location,
+      MeterRegistry meters,
+      SimulatedDisk journal) {
     Replica getReplica(long replicaId) {
       return shard.getStore().getReplica(replicaId);
     }
@@ -289,9 +296,59 @@ class StandbyServiceTest {
         standby, StorageMethods.FOLLOW_REPLICA, createRequest().build(), ErrorCode.NO_SPACE);
   }
 
+  @Test
+  void standbyYieldsToACongestedJournalAndStaysReadyUntilItLagsFar() throws ChainFsException {
+    awaitState(createRequest());
+    writeAtLogRate(Duration.ofSeconds(3));
+    Replica busyLog = standby.shard.getStore().createReplica(99, BLOCK_ID + 1, STAMP);
+    standby.journal.setAddedLatency(Duration.ofMillis(60));
+    EventLoop.Timer[] appendTimer = new EventLoop.Timer[1];
+    appendRepeatedly(busyLog, appendTimer);
+    writeAtLogRate(Duration.ofSeconds(3));
+    long yieldedLength = standby.getReplica(4).getLength();
+
+    writeAtLogRate(Duration.ofSeconds(7));
+    assertThat(standby.shard.getStandbys().listLaggingBlockIds()).isEmpty();
+    writeAtLogRate(Duration.ofSeconds(15));
+    assertThat(standby.shard.getStandbys().listLaggingBlockIds()).containsExactly(BLOCK_ID);
+    assertThat(standby.getReplica(4).getLength()).isEqualTo(yieldedLength);
+
+    appendTimer[0].cancel();
+    standby.journal.setAddedLatency(Duration.ZERO);
+    simulation.runFor(Duration.ofSeconds(5));
+    assertThat(standby.shard.getStandbys().listLaggingBlockIds()).isEmpty();
+    assertContent(standby.getReplica(4));
+  }
+
+  /** Writes about 60 KB/s. */
+  private void writeAtLogRate(Duration duration) {
+    for (long millis = 0; millis < duration.toMillis(); millis += 100) {
+      writer.writeBytes(6000);
+      simulation.runFor(Duration.ofMillis(100));
+    }
+  }
+
+  private void appendRepeatedly(Replica replica, EventLoop.Timer[] nextAppend) {
+    nextAppend[0] =
+        standby
+            .process
+            .getEventLoop()
+            .schedule(
+                Duration.ofMillis(2),
+                () -> {
+                  assertThatCode(
+                          () ->
+                              replica.append(
+                                  Unpooled.buffer(1).writeByte(0), 0, 1, /* unlogged= */ false))
+                      .doesNotThrowAnyException();
+                  appendRepeatedly(replica, nextAppend);
+                });
+  }
+
   private Node startNode(int replicaId) throws IOException {
     SimulatedProcess process = simulation.startProcess("node-" + replicaId);
     MeterRegistry meters = new SimpleMeterRegistry();
+    SimulatedDisk journal = new SimulatedDisk("journal", replicaId);
     ReplicaStore store =
         simulation
             .await(
@@ -299,7 +356,7 @@ class StandbyServiceTest {
                     1,
                     index -> process.getEventLoop(),
                     process.getAllocator(),
-                    new SimulatedDisk("journal", replicaId),
+                    journal,
                     List.of(new SimulatedDisk("data", -replicaId)),
                     Settings.of(SimulatedDisk.SMALL_STORE_SETTINGS),
                     meters))
@@ -323,7 +380,8 @@ class StandbyServiceTest {
             .setAddress(address)
             .setReplicaId(replicaId)
             .build(),
-        meters);
+        meters,
+        journal);
   }
 
   private void promoteStandby() {
