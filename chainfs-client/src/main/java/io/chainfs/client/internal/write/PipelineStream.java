@@ -233,10 +233,9 @@ final class PipelineStream implements StreamLinks.Listener {
     }
     pingScheduled = true;
     long waitStartNanos = lastAckNanos;
-    long delayNanos =
-        Math.max(
-            Math.max(MIN_CREDIT_PING_NANOS, creditWaitNanos * 5 / 4),
-            context.loop().nanoTime() - waitStartNanos);
+    long waitNanos = context.loop().nanoTime() - waitStartNanos;
+    long timeoutNanos = Math.max(MIN_CREDIT_PING_NANOS, creditWaitNanos * 5 / 4);
+    long delayNanos = waitNanos < timeoutNanos ? timeoutNanos - waitNanos : waitNanos;
     context
         .loop()
         .schedule(
