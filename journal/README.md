@@ -95,6 +95,7 @@ One file for each design decision, and one in [bugs](bugs) for each class of bug
 - [Socket I/O](socket-io.md)
 - [The standby on the node and in the writer](standby-follower.md)
 - [Connecting a chain before it changes](standby-links.md)
+- [Standbys on a saturated disk](standby-pacing.md)
 - [Standby replicas](standby-replica.md)
 - [Invariant checks in the storage node](storage-invariants.md)
 - [The restructuring of 0.5.0: what it did and did not achieve](structure-0.5.0.md)

@@ -49,6 +49,8 @@ A kill costs 667 standbys, or 700 MB. The slow disk's slack needs 12 s for them,
 | **Backlogs up to 4 MiB go to the journal, under that rate** | Chosen, not timed by itself. A file costs a creation and two syncs. A standby with evicted bytes had logged its steps without any pacing. |
 | **Two copies per node, or a sixteenth of its standbys** | Chosen. The first 2,000 standbys were ready after 3 to 12 s instead of 9 to over 15. |
 | Journal batches of 2 MiB instead of 512 KiB, and recovery copies up to 8 MiB in the journal | No gain in three alternating runs: the slow disk wrote 363 to 474 MB/s against 384 to 458. The leader's commits waited behind the batches, for 131 to 167 ms against 43 to 72. |
+| **A short backlog comes from the head** | Chosen, not timed. After two failures, new standbys had read up to 185 MB/s from the journals of former standbys, which cache nothing. |
+| `O_DIRECT` for the sources of long copies | Reverted after one pair of light runs. The guess was that read-ahead delays flushes, but those sources were in the page cache. |
 | At least 12 KiB of credit per backlogged client | No gain in one scaled run: 1.33 against 1.29 s after a kill, and 6.0 against 5.7 s after a freeze. |
 
 The scaled runs had 500 writers of 60 KB/s on 7 nodes and 4 cores, with `DEVICE_RATES=0:250,12:108`, which emulates the two states.
@@ -65,4 +67,5 @@ A waiting writer also pinged its head only every 2 s. In `OverloadScenarioTest.l
 | A ping when the wait exceeds 5/4 of the previous one | 2.3 |
 | Also, a silent chain gives up its share, and waiting streams are told | 0.5 |
 
+The test then failed with another random sequence, because the timer of an earlier wait delayed the ping. With that fixed, ten seeds took at most 0.6 s.
 On the real disk, the 90th percentile of the detection was then 74 to 274 ms in six runs. A fixed ping interval of 250 ms was rejected by calculation: it costs 13% of the goodput of an overloaded core.
