@@ -35,7 +35,7 @@ Of those 249 tests, 188 passed in the first complete run, and one skipped itself
 |---|---|---|
 | Every cleanup, before that run | `x-amz-bypass-governance-retention` was refused | Fixed: without object locks it has no effect |
 | 2 | A malformed checksum gave `InvalidRequest` | Fixed: `BadDigest` |
-| 15 | ACLs, mostly in the test's setup | Unsupported |
+| 17 | ACLs, mostly in the test's setup | Unsupported |
 | 11 | GetObjectAttributes | Unsupported; Head with `partNumber` and ListParts have its data |
 | 5 | Versioning | Unsupported |
 | 5 | Both `a` and `a/b`, or content under `a/` | Documented difference |
@@ -49,3 +49,16 @@ Of those 249 tests, 188 passed in the first complete run, and one skipped itself
 | 2 | botocore shows a non-ASCII header as Latin-1, and an encoded `Prefix` of a version 1 listing undecoded | Kept: the bytes are those that it sent, and it asked for the encoding |
 | 7 | The test cannot make this botocore send its malformed header | No request with that header was sent |
 | 1 | The test expects a server without buckets | The cluster had other buckets |
+
+## Speed
+
+[The manual](../docs/s3.md#performance) has the figures, all from four shared cores of a busy host. Nothing was tuned.
+
+| Target | Result |
+|---|---|
+| Large objects at 80% of Java's rate | Met for Put (82 to 101% per round), missed for Get (62 to 70%). The second socket and the caller compete for the same cores. Each run moved only 512 MiB. |
+| Small objects at twice the rate of MinIO with four servers | Not measured: MinIO RELEASE.2025-01-20 refuses to form a cluster on loopback addresses in a container. Against one server, which needs no network between its drives, Put had 1.1 to 1.4 times its rate and Get 0.4 to 0.7. |
+| A page of a million keys in 50 ms | Met |
+
+A small Put cost 4.4 ms of CPU time: 0.7 in the gateway, 1.9 in the three metadata members and 1.8 in the storage nodes. It takes three log entries and a new chain, so the S3 layer is not its limit.
+Publishing with the close would save one entry. A small Get cost about 0.5 ms, half of it in the gateway, where SigV4 is a quarter of the Java samples; a cache of signing keys would remove part of that.

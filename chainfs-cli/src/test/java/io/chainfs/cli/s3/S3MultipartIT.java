@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -159,6 +160,23 @@ class S3MultipartIT extends S3TestBase {
         s3.listMultipartUploads(request -> request.bucket(bucket).prefix("a").delimiter("/"));
     assertThat(page.uploads()).extracting(MultipartUpload::key).containsExactly("a.b");
     assertThat(page.commonPrefixes()).extracting(CommonPrefix::prefix).containsExactly("a/");
+  }
+
+  @Test
+  void completionFindsItsPartsAmongOthers() {
+    String uploadId = startUpload(KEY);
+    List<CompletedPart> parts =
+        IntStream.rangeClosed(1, 6)
+            .mapToObj(
+                number ->
+                    putPart(s3, uploadId, number, new byte[number == 2 ? PART_BYTES : number]))
+            .toList();
+    assertError(
+        "InvalidPart",
+        () ->
+            completeUpload(uploadId, parts.get(1), parts.get(5).copy(part -> part.partNumber(7))));
+    completeUpload(uploadId, parts.get(1), parts.get(4));
+    assertThat(getBytes(KEY).length).isEqualTo(PART_BYTES + 5);
   }
 
   private String startUpload(String objectKey) {

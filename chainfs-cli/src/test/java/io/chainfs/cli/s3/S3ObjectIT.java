@@ -376,6 +376,51 @@ class S3ObjectIT extends S3TestBase {
     }
   }
 
+  @Test
+  void snapshotIsReadableButNeitherListedNorWritable() throws IOException {
+    putText("directory/file", "old");
+    new CommandRunner(Map.of())
+        .expectSuccess(
+            "snapshot", "create", "--uri", CLUSTER.getUri(), getPath("directory"), "first");
+    s3.deleteObject(request -> request.bucket(bucket).key("directory/file"));
+    String saved = "directory/.snapshot/first/file";
+
+    assertThat(getText(saved)).isEqualTo("old");
+    assertThat(getEtag(saved)).isNotEmpty();
+    assertThat(listKeys()).containsExactly("directory/");
+    assertThat(
+            s3.listObjectsV2(request -> request.bucket(bucket).prefix("directory/.snapshot/"))
+                .keyCount())
+        .isZero();
+    assertError("AccessDenied", () -> putText(saved, "new"));
+    assertError(
+        "AccessDenied", () -> s3.deleteObject(request -> request.bucket(bucket).key(saved)));
+  }
+
+  @Test
+  void stalledDocumentsStayWithinTheGatewaysMemory() throws Exception {
+    URI url = presignPut("directory/");
+    String head =
+        "PUT %s?%s HTTP/1.1\r\nHost: %s\r\nTransfer-Encoding: chunked\r\n\r\n400000\r\n"
+            .formatted(url.getRawPath(), url.getRawQuery(), url.getAuthority());
+    List<Socket> sockets = new ArrayList<>();
+    try {
+      // Together the bodies exceed the heap.
+      for (int index = 0; index < 40; index++) {
+        Socket socket = new Socket(url.getHost(), url.getPort());
+        sockets.add(socket);
+        socket.getOutputStream().write(head.getBytes(UTF_8));
+        socket.getOutputStream().write(new byte[3 << 20]);
+      }
+      putText("file", "text");
+    } finally {
+      for (Socket socket : sockets) {
+        socket.close();
+      }
+    }
+    assertThat(gateway.getProcess().readLog()).doesNotContain("OutOfMemoryError");
+  }
+
   private PutObjectResponse appendText(String objectKey, long offset, String text) {
     return s3.putObject(
         request -> request.bucket(bucket).key(objectKey).writeOffsetBytes(offset),

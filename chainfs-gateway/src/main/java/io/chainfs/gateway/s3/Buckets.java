@@ -15,6 +15,7 @@ import org.eclipse.jetty.http.HttpStatus;
 /** The calls on buckets, which are the subdirectories of the root. */
 record Buckets(S3Call call) {
   private static final int MAX_LISTED_COUNT = 10_000;
+  private static final int MAX_DOCUMENT_CHARS = 2 << 20;
 
   /** S3's rule for a new name. A directory with another name is a bucket too. */
   private static final Pattern NAME =
@@ -34,7 +35,7 @@ record Buckets(S3Call call) {
       page = call.client().listDirectory(exchange.getRootPath(), lastName, 0, LengthMode.SEALED);
       for (FileStatus entry : page.entries()) {
         if (entry.directory() && entry.getName().startsWith(prefix)) {
-          if (count++ == limit) {
+          if (count++ == limit || document.getLength() > MAX_DOCUMENT_CHARS) {
             return exchange.sendDocument(
                 document
                     .closeElement()

@@ -14,6 +14,7 @@ import io.chainfs.protocol.message.ListPartsResponse;
 import io.chainfs.protocol.message.ObjectAttributes;
 import java.io.IOException;
 import java.util.Locale;
+import java.util.NavigableSet;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.eclipse.jetty.http.HttpStatus;
@@ -167,12 +168,15 @@ record MultipartUploads(S3Call call) {
   private ObjectAttributes.Header readAllParts(PartList parts) throws IOException {
     int lastNumber = 0;
     while (true) {
-      ListPartsResponse page = readParts(lastNumber, Limits.MAX_PAGE_ENTRIES);
+      // The size of the request's document thus bounds that of a page.
+      NavigableSet<Integer> numbers = parts.listNumbersAfter(lastNumber);
+      ListPartsResponse page =
+          readParts(numbers.first() - 1, Math.min(numbers.size(), Limits.MAX_PAGE_ENTRIES));
       for (FileInfo part : page.getPartsList()) {
         parts.addStoredPart(part);
         lastNumber = Integer.parseInt(part.getPath());
       }
-      if (!page.getHasMore()) {
+      if (!page.getHasMore() || lastNumber >= numbers.last()) {
         return page.getAttributes().getChecksum();
       }
     }

@@ -8,10 +8,11 @@ import java.security.MessageDigest;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.HexFormat;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
+import java.util.NavigableMap;
+import java.util.NavigableSet;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -30,7 +31,7 @@ final class PartList {
 
   private record Part(int number, long fileId, long length, ObjectAttributes.Header checksum) {}
 
-  private final Map<Integer, XmlElement> requestedParts = new LinkedHashMap<>();
+  private final NavigableMap<Integer, XmlElement> requestedParts = new TreeMap<>();
   private final List<Part> parts = new ArrayList<>();
   private final String etag;
 
@@ -62,6 +63,10 @@ final class PartList {
 
   String getEtag() {
     return etag;
+  }
+
+  NavigableSet<Integer> listNumbersAfter(int number) {
+    return requestedParts.navigableKeySet().tailSet(number, /* inclusive= */ false);
   }
 
   /** Takes the upload's parts in ascending order. */

@@ -153,6 +153,7 @@ public final class S3Endpoint {
                 // The response to HEAD has no code, so it needs no second lookup.
                 !method.equals("HEAD")
                         && operation != Operation.LIST_BUCKETS
+                        && operation != Operation.CREATE_BUCKET
                         && S3Exception.convertException(error).getError() == S3Error.NO_SUCH_KEY
                     ? Tasks.startAsync(
                         () -> {

@@ -87,6 +87,10 @@ final class XmlWriter {
     return openElement(name).addElement("ID", user).addElement("DisplayName", user).closeElement();
   }
 
+  int getLength() {
+    return text.length();
+  }
+
   byte[] finishDocument() {
     while (!openElements.isEmpty()) {
       closeElement();
