@@ -56,15 +56,34 @@ Cached pages outlived a remote rewrite of equal length. And when a concurrent `s
 
 | Option | Result |
 |---|---|
-| Refuse reads for the page cache with `EINVAL` | Rejected: page faults send the same request and would get `SIGBUS`, and Java's `transferTo` falls back to a shared mapping |
+| Refuse reads for the page cache, which lack `FUSE_READ_LOCKOWNER`, with `EINVAL` | Rejected at first, and now the default. `cp`, `shutil` and `Files.copy` fell back to `read`. Page faults send the same request, so a mapping gets `SIGBUS` and a binary `SIGSEGV`, and Java's `transferTo` falls back to a shared mapping and fails. `--allow-page-cache` answers these reads. |
 | `FUSE_AUTO_INVAL_DATA` | Rejected: it needs an `fstat` and a new modification time, and sets the length before it removes the padded page |
-| Remove each page 2 ms after its read, and before any reply with a length | Chosen (`PageCache`). Such reads lack `FUSE_READ_LOCKOWNER`. |
+| Remove each page 2 ms after its read, and before any reply with a length | Built as `PageCache` (commit `87f82803`), and removed: see below |
+| An inode for each open | Rejected: locks and inotify belong to an inode, and an old descriptor would keep its pages |
 | Keep the kernel's length too high, so that `sendfile` at the end of file asks the mount | Rejected: `lseek` to the end returns that same number whenever another call's reply overtakes its own |
 
-An invalidation waits uninterruptibly for a locked page, and so for a read that a killed mount never answers. Waiting first for the reads that we know was not enough:
+A notification waits uninterruptibly for a locked page, and so for a read that a killed mount never answers. Waiting first for the reads that we know was not enough:
 with four processes that reopened one file, 14 of 176 `SIGSTOP`s found such a thread. So a shell aborts the connection after a kill (`AbortWatchdog`).
 
-Two cases remain without an `fstat`, because the kernel then sends no request: `sendfile` returns 0 at the last length that it has seen, and a mount that is paused within those 2 ms keeps the pages.
+### Short copies beside another reader
+
+With `PageCache` and a second `sendfile` reader, 81 of 110 `shutil.copyfile` calls lacked flushed bytes, and 917 of 925 mappings got `SIGBUS`.
+The kernel ignores a reply's length if the inode's `attr_version` has risen since the request (`fuse_change_attributes`), and each invalidation raises it. `fstat` still prints the reply, which hid this.
+
+Repairing the length would have left three paths to wrong bytes, by the kernel's source: a paused mount keeps its pages, a short read after a truncation pads a page without lowering the length,
+and a reader that is preempted between finding a page and reading the length copies the padding. Without pages there are none, and every failure is an error. So the mount refuses them.
+
+That did not end the stale length, because an applied reply raises the version too. Beside three `fstat` loops, `lseek` to the end missed a flush in 25 of 770 calls.
+
+| Option | Result |
+|---|---|
+| Give concurrent requests one answer | Rejected: a request can start between an older reply and its caller's wakeup |
+| `FUSE_NOTIFY_STORE` of no bytes at the length | Failed: `fuse_write_update_attr` raises the version, but the length only after a write |
+| A store of the last byte | Rejected: if it is the first of its page, the page becomes valid |
+| A store of one byte from a null address, before each reply with a new length | Chosen (`KernelCache`): 0 of 672. The kernel raises the length, which also voids older replies, and then fails with `EFAULT`. It leaves an invalid, reclaimable page. A kernel that copied first would just use the reply. |
+
+`test_copy_beside_a_sendfile_reader_has_every_flush` and `test_end_of_file_beside_stat_calls_has_every_flush` failed before. Two cases remain, each with an expected failure.
+`sendfile` without an `fstat` sends no request at the last known length. And no notification lowers a length, so a reply from before a remote truncation can still void a later one.
 
 ## Replacing a killed mount
 

@@ -1,4 +1,7 @@
-"""System calls on $FIRST and $SECOND, two mounts of one directory. MountProgramsIT runs this."""
+"""System calls on three mounts of one directory. MountProgramsIT runs this.
+
+$FIRST and $SECOND have the default options, and $CACHED has --allow-page-cache.
+"""
 
 # These tests need only the standard library.
 # ruff: noqa: PT009, PT027
@@ -9,7 +12,9 @@ import mmap
 import os
 import random
 import shutil
+import signal
 import subprocess
+import sys
 import tempfile
 import threading
 import time
@@ -25,6 +30,7 @@ class MountTest(unittest.TestCase):
     def setUp(self) -> None:
         self.first = Path(os.environ["FIRST"], self.id())
         self.second = Path(os.environ["SECOND"], self.id())
+        self.cached = Path(os.environ["CACHED"], self.id())
         self.first.mkdir()
         self.file = self.first / "file"
         self.remote_file = self.second / "file"
@@ -73,23 +79,48 @@ class MountTest(unittest.TestCase):
             self.assertEqual(self.remote_file.stat().st_size, len(content))
             self.assertEqual(self.remote_file.read_bytes(), content)
 
+    def read_by_sendfile(self, descriptor: int, offset: int) -> bytes:
+        """Falls back to read after a refusal, like shutil and cp."""
+        with tempfile.TemporaryFile() as output:
+            try:
+                os.sendfile(output.fileno(), descriptor, offset, 1 << 20)
+            except OSError as error:
+                # Kernels that read pages through iomap replace the error number with EIO.
+                self.assertIn(error.errno, (errno.EINVAL, errno.EIO))
+                return os.pread(descriptor, 1 << 20, offset)
+            output.seek(0)
+            return output.read()
+
+    @contextlib.contextmanager
+    def repeat_calls(self, *calls: Callable[[], object]) -> Iterator[None]:
+        """Repeats each of `calls` in its own thread until the context ends."""
+        stopped = threading.Event()
+
+        def repeat_call(call: Callable[[], object]) -> None:
+            while not stopped.is_set():
+                call()
+
+        with ThreadPoolExecutor(len(calls)) as pool:
+            results = [pool.submit(repeat_call, call) for call in calls]
+            try:
+                yield
+            finally:
+                stopped.set()
+        for result in results:
+            result.result()
+
     def test_sendfile_sees_a_flush_after_stat(self) -> None:
-        """The kernel splices from its page cache, up to the length that it knows."""
+        """The kernel splices only up to the length that it knows."""
         writer = self.open_file(self.file, APPEND | os.O_SYNC)
-        readers = [self.open_file(path, os.O_RDONLY) for path in (self.file, self.remote_file)]
-        pipe_output, pipe_input = os.pipe()
+        paths = (self.file, self.remote_file, self.cached / "file")
+        readers = [self.open_file(path, os.O_RDONLY) for path in paths]
+        offset = 0
         for record in (b"one", b"two", b"three"):
             os.write(writer, record)
             for reader in readers:
                 os.fstat(reader)
-                self.assertEqual(os.sendfile(pipe_input, reader, None, 100), len(record))
-                self.assertEqual(os.read(pipe_output, 100), record)
-
-    def read_by_sendfile(self, descriptor: int, offset: int) -> bytes:
-        with tempfile.TemporaryFile() as output:
-            os.sendfile(output.fileno(), descriptor, offset, 1 << 20)
-            output.seek(0)
-            return output.read()
+                self.assertEqual(self.read_by_sendfile(reader, offset), record)
+            offset += len(record)
 
     def test_sendfile_sees_a_remote_rewrite_of_equal_length(self) -> None:
         self.file.write_bytes(b"00")
@@ -104,43 +135,76 @@ class MountTest(unittest.TestCase):
         reader = self.open_file(self.remote_file, os.O_RDONLY)
         self.assertEqual(self.read_by_sendfile(reader, 0), b"old")
         self.file.write_bytes(b"new")
-        deadline = time.monotonic() + 30
-        while self.read_by_sendfile(reader, 0) != b"new":
-            self.assertLess(time.monotonic(), deadline)
+        self.assertEqual(self.read_by_sendfile(reader, 0), b"new")
 
     def test_copy_of_a_growing_log_has_no_zeros(self) -> None:
         writer = self.open_file(self.file, APPEND | os.O_DSYNC)
-        stopped = threading.Event()
+        calls = (lambda: os.write(writer, b"x" * 7), self.remote_file.stat, self.file.stat)
+        with self.repeat_calls(*calls):
+            for path in (self.remote_file, self.file) * 150:
+                with open(path, "rb") as reader:
+                    content = self.read_by_sendfile(reader.fileno(), 0)
+                self.assertEqual(content.strip(b"x"), b"")
 
-        def repeat_call(call: Callable[[], object]) -> None:
-            while not stopped.is_set():
-                call()
+    def test_copy_beside_a_sendfile_reader_has_every_flush(self) -> None:
+        writer = self.open_file(self.file, APPEND | os.O_DSYNC)
+        reader = self.open_file(self.remote_file, os.O_RDONLY)
+        with (
+            tempfile.NamedTemporaryFile() as copy,
+            self.repeat_calls(lambda: (os.fstat(reader), self.read_by_sendfile(reader, 0))),
+        ):
+            for length in range(1, 101):
+                os.write(writer, b"x")
+                shutil.copyfile(self.remote_file, copy.name)
+                self.assertEqual(Path(copy.name).read_bytes(), b"x" * length)
 
-        with ThreadPoolExecutor(4) as pool:
-            calls = (lambda: os.write(writer, b"x" * 7), self.remote_file.stat, self.file.stat)
-            results = [pool.submit(repeat_call, call) for call in calls]
-            try:
-                for path in (self.remote_file, self.file) * 150:
-                    with open(path, "rb") as reader:
-                        content = self.read_by_sendfile(reader.fileno(), 0)
-                    self.assertEqual(content.strip(b"x"), b"")
-            finally:
-                stopped.set()
-        for result in results:
-            result.result()
+    def test_end_of_file_beside_stat_calls_has_every_flush(self) -> None:
+        """The kernel ignores the length in a reply that another reply has overtaken."""
+        writer = self.open_file(self.file, APPEND | os.O_DSYNC)
+        reader = self.open_file(self.remote_file, os.O_RDONLY)
+        with self.repeat_calls(self.remote_file.stat, *[lambda: os.fstat(reader)] * 3):
+            for length in range(1, 501):
+                os.write(writer, b"x")
+                self.assertEqual(os.lseek(reader, 0, os.SEEK_END), length)
 
-    def test_copies_and_mappings_through_the_page_cache(self) -> None:
+    def test_stat_calls_never_restore_the_length_from_before_a_local_truncation(self) -> None:
+        writer = self.open_file(self.file, APPEND)
+        with self.repeat_calls(*[self.file.stat] * 3):
+            for _ in range(50):
+                os.write(writer, b"abc")
+                os.ftruncate(writer, 1)
+                self.assertEqual(os.lseek(writer, 0, os.SEEK_END), 1)
+
+    def test_copies_fall_back_to_read(self) -> None:
         content = random.Random(1).randbytes(5_000_003)
         self.file.write_bytes(content)
         shutil.copyfile(self.remote_file, self.first / "sendfile")
         subprocess.run(["cp", self.remote_file, self.second / "copy_file_range"], check=True)
         for name in ("sendfile", "copy_file_range"):
             self.assertTrue((self.first / name).read_bytes() == content)
+
+    def test_private_mapping_gets_no_page(self) -> None:
+        self.file.write_bytes(b"abc")
+        script = (
+            "import mmap, resource; resource.setrlimit(resource.RLIMIT_CORE, (0, 0));"
+            "mmap.mmap(0, 3, access=mmap.ACCESS_COPY)[0]"
+        )
         reader = self.open_file(self.remote_file, os.O_RDONLY)
+        process = subprocess.run([sys.executable, "-c", script], stdin=reader, check=False)
+        self.assertEqual(process.returncode, -signal.SIGBUS)
+
+    def test_copies_and_mappings_through_the_page_cache(self) -> None:
+        content = random.Random(1).randbytes(5_000_003)
+        self.file.write_bytes(content)
+        shutil.copyfile(self.cached / "file", self.first / "sendfile")
+        subprocess.run(["cp", self.cached / "file", self.cached / "copy_file_range"], check=True)
+        for name in ("sendfile", "copy_file_range"):
+            self.assertTrue((self.first / name).read_bytes() == content)
+        reader = self.open_file(self.cached / "file", os.O_RDONLY)
         with mmap.mmap(reader, 0, flags=mmap.MAP_PRIVATE, prot=mmap.PROT_READ) as mapping:
             self.assertTrue(mapping[:] == content)
         shutil.copy("/bin/echo", self.first)
-        self.assertEqual(subprocess.check_output([self.second / "echo", "text"]), b"text\n")
+        self.assertEqual(subprocess.check_output([self.cached / "echo", "text"]), b"text\n")
 
     def test_local_reader_sees_unsynced_writes(self) -> None:
         descriptor = self.open_file(self.file, os.O_RDWR | os.O_CREAT)
@@ -187,11 +251,19 @@ class MountTest(unittest.TestCase):
             os.chown(self.file, os.getuid() + 1, -1)
         with self.expect_errno(errno.EOPNOTSUPP):
             os.setxattr(self.file, "user.key", b"value")
+        os.fsync(descriptor)
+        self.assertEqual(os.listdir(self.second), ["file"])
+        self.assertEqual(self.remote_file.read_bytes(), b"abc")
+
+    def test_mappings_change_nothing(self) -> None:
+        descriptor = self.open_file(self.cached / "file", os.O_RDWR | os.O_CREAT)
+        os.write(descriptor, b"abc")
+        with self.expect_errno(errno.ENODEV):
+            mmap.mmap(descriptor, 3)
         with mmap.mmap(descriptor, 3, access=mmap.ACCESS_COPY) as mapping:
             self.assertEqual(mapping[:], b"abc")
             mapping[0] = 0
         os.fsync(descriptor)
-        self.assertEqual(os.listdir(self.second), ["file"])
         self.assertEqual(self.remote_file.read_bytes(), b"abc")
 
     def test_second_writer_changes_nothing(self) -> None:

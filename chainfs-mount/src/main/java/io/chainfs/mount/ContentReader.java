@@ -55,13 +55,8 @@ final class ContentReader {
     replaceStream(null);
   }
 
-  /**
-   * Fills {@code target}, unless the file ends first: programs take a short read for the end.
-   *
-   * @param cached the kernel keeps the bytes for {@link PageCache}'s lifetime, so the check for
-   *     truncations must outlast this call
-   */
-  void readData(long offset, ByteBuffer target, boolean cached) throws IOException {
+  /** Fills {@code target}, unless the file ends first: programs take a short read for the end. */
+  void readData(long offset, ByteBuffer target) throws IOException {
     while (true) {
       ChainFsInputStream stream = null;
       streamLock.readLock().lock();
@@ -69,9 +64,6 @@ final class ContentReader {
         stream = input;
         if (stream != null) {
           readFromStream(stream, offset, target.clear());
-          if (cached) {
-            renewCheck(stream, System.nanoTime(), CHECK_INTERVAL_NANOS / 2);
-          }
           return;
         }
       } catch (ChainFsException e) {
@@ -113,19 +105,18 @@ final class ContentReader {
   }
 
   /** Starts the next check early, so that a sequential reader never waits for it. */
-  private void renewCheck(ChainFsInputStream stream, long nowNanos, long maxAgeNanos)
-      throws IOException {
+  private void renewCheck(ChainFsInputStream stream, long nowNanos) throws IOException {
     long ageNanos = nowNanos - checkNanos;
-    if (ageNanos <= maxAgeNanos / 2) {
+    if (ageNanos <= CHECK_INTERVAL_NANOS / 2) {
       return;
     }
     Check check = lastCheck;
-    if (check.result().isDone() || nowNanos - check.startNanos() > maxAgeNanos) {
+    if (check.result().isDone() || nowNanos - check.startNanos() > CHECK_INTERVAL_NANOS) {
       check =
           new Check(nowNanos, stream.checkNotTruncatedAsync().thenRun(() -> checkNanos = nowNanos));
       lastCheck = check;
     }
-    if (ageNanos > maxAgeNanos) {
+    if (ageNanos > CHECK_INTERVAL_NANOS) {
       Errnos.awaitResult(check.result());
     }
   }
@@ -144,7 +135,7 @@ final class ContentReader {
       checkedVersion = version;
       checkNanos = startNanos;
     } else {
-      renewCheck(stream, startNanos, CHECK_INTERVAL_NANOS);
+      renewCheck(stream, startNanos);
     }
     if (offset >= stream.getLength()) {
       return;

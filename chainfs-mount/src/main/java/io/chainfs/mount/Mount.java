@@ -31,9 +31,15 @@ public final class Mount implements Closeable {
    * Mounts the directory {@code path}.
    *
    * @param allowOther gives all local users the access of {@code client}
+   * @param allowPageCache lets the kernel cache pages, which are stale once their file changes
    */
   public Mount(
-      ChainFsClient client, String path, Path localDirectory, boolean readOnly, boolean allowOther)
+      ChainFsClient client,
+      String path,
+      Path localDirectory,
+      boolean readOnly,
+      boolean allowOther,
+      boolean allowPageCache)
       throws IOException {
     FileStatus root = client.getStatus(path);
     if (!root.directory()) {
@@ -45,7 +51,8 @@ public final class Mount implements Closeable {
     PathResolver resolver = new PathResolver(client, nodes);
     leases = new Leases(nodes, resolver, mountPoint.getIdentity());
     connection = new FuseConnection(mountPoint, readOnly, allowOther);
-    connection.startWorkers(new RequestDispatcher(connection, client, nodes, resolver, leases));
+    connection.startWorkers(
+        new RequestDispatcher(connection, client, nodes, resolver, leases, allowPageCache));
     timer.scheduleWithFixedDelay(
         leases::writeBack,
         WRITE_BACK_INTERVAL_SECONDS,

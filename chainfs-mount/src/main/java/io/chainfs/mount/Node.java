@@ -31,6 +31,12 @@ final class Node {
   /** The kernel's lookups, plus one for each unfinished writer. Guarded by {@link NodeTable}. */
   long referenceCount;
 
+  /** When this mount last truncated the file. Guarded by this node's monitor. */
+  long truncationNanos = System.nanoTime() - Long.MAX_VALUE / 2;
+
+  /** The last length that the kernel was given. Guarded by this node's monitor. */
+  long publishedLength;
+
   /** The greatest length of the present content that this mount has seen, or -1. */
   private long seenLength = -1;
 
@@ -40,6 +46,7 @@ final class Node {
   Node(long id, Attributes attributes) {
     this.id = id;
     this.attributes = attributes;
+    publishedLength = attributes.length();
   }
 
   /** Returns whether only the file's open blocks can tell if its writer has flushed. */

@@ -32,6 +32,7 @@ final class RequestDispatcher implements FuseConnection.Handler {
   private static final Set<Errno> LOGGED_ERRNOS =
       EnumSet.of(Errno.EIO, Errno.ESTALE, Errno.EBUSY, Errno.EOPNOTSUPP, Errno.EINVAL);
 
+  private static final int O_TRUNC = 01000;
   private static final int O_APPEND = 02000;
 
   /** {@code O_SYNC} includes this bit. */
@@ -53,21 +54,22 @@ final class RequestDispatcher implements FuseConnection.Handler {
   private final PathResolver resolver;
   private final NamespaceOperations namespace;
   private final OpenFiles files;
-  private final PageCache pageCache;
+  private final KernelCache kernelCache;
 
   RequestDispatcher(
       FuseConnection connection,
       ChainFsClient client,
       NodeTable nodes,
       PathResolver resolver,
-      Leases leases) {
+      Leases leases,
+      boolean allowPageCache) {
     this.connection = connection;
     this.client = client;
     this.nodes = nodes;
     this.resolver = resolver;
     namespace = new NamespaceOperations(client, nodes, resolver, leases);
     files = new OpenFiles(client, nodes, resolver, leases);
-    pageCache = new PageCache(connection);
+    kernelCache = new KernelCache(connection, nodes, allowPageCache);
   }
 
   @Override
@@ -130,20 +132,34 @@ final class RequestDispatcher implements FuseConnection.Handler {
 
   private ByteBuffer runNodeOperation(Request request, Node node) throws IOException {
     ByteBuffer body = request.body();
+    long startNanos = System.nanoTime();
     return switch (request.opcode()) {
-      case LOOKUP ->
-          Replies.encodeEntry(awaitPageRemoval(resolver.lookUpEntry(node, request.readName(0))));
-      case GETATTR -> Replies.encodeAttributes(awaitPageRemoval(readAttributes(node, body)));
+      case LOOKUP -> {
+        Attributes attributes = resolver.lookUpEntry(node, request.readName(0));
+        kernelCache.publishLength(attributes, startNanos);
+        yield Replies.encodeEntry(attributes);
+      }
+      case GETATTR -> {
+        Attributes attributes = readAttributes(node, body);
+        kernelCache.publishLength(attributes, startNanos);
+        yield Replies.encodeAttributes(attributes);
+      }
       case SETATTR -> {
         AttributeChange change = AttributeChange.parse(body);
         Long handleId = change.length() == null ? null : change.handleId();
         LeasedWriter writer = handleId == null ? null : files.getFile(handleId).writer();
-        yield Replies.encodeAttributes(
-            awaitPageRemoval(namespace.changeAttributes(node, change, writer)));
+        Attributes attributes = namespace.changeAttributes(node, change, writer);
+        if (change.length() != null) {
+          kernelCache.recordTruncation(node);
+        }
+        yield Replies.encodeAttributes(attributes);
       }
       case ACCESS -> checkAccess(node.attributes, body.getInt(0));
       case OPEN -> {
         OpenFile file = files.openFile(node, body.getInt(0));
+        if ((body.getInt(0) & O_TRUNC) != 0) {
+          kernelCache.recordTruncation(node);
+        }
         yield Replies.encodeOpen(file.handleId(), file.writer() != null);
       }
       case CREATE -> {
@@ -185,33 +201,24 @@ final class RequestDispatcher implements FuseConnection.Handler {
     // The kernel computes the offset of an append from a length that may be outdated.
     Long offset = (flags & O_APPEND) != 0 ? null : body.getLong(8);
     writer.writeData(offset, body.slice(40, byteCount), worker::prepareToBlock);
-    pageCache.awaitRemoval(request.nodeId(), worker::prepareToBlock);
     // Without the page cache, the kernel sends no FSYNC for O_SYNC.
     replyWhenDurable(
         request, (flags & O_DSYNC) != 0 ? writer : null, Replies.encodeWrite(byteCount));
   }
 
   private void readData(Request request, Worker worker) throws IOException {
+    boolean direct = (request.body().getInt(20) & FUSE_READ_LOCKOWNER) != 0;
+    if (!direct && !kernelCache.admitPageRead(request.nodeId())) {
+      // After this error number, callers of sendfile and copy_file_range fall back to read.
+      connection.sendError(request, Errno.EINVAL);
+      return;
+    }
     ContentReader reader = getFile(request).reader();
     long offset = request.body().getLong(8);
-    int size = request.body().getInt(16);
-    boolean direct = (request.body().getInt(20) & FUSE_READ_LOCKOWNER) != 0;
-    ByteBuffer target = worker.getDataBuffer(size);
+    ByteBuffer target = worker.getDataBuffer(request.body().getInt(16));
     worker.prepareToBlock();
-    PageCache.Fill fill = direct ? null : pageCache.startFill(request.nodeId(), offset, size);
-    try {
-      reader.readData(offset, target, /* cached= */ !direct);
-      worker.sendData(request, target.position());
-    } finally {
-      if (fill != null) {
-        pageCache.finishFill(fill);
-      }
-    }
-  }
-
-  private Attributes awaitPageRemoval(Attributes attributes) {
-    pageCache.awaitRemoval(attributes.inodeNumber(), () -> {});
-    return attributes;
+    reader.readData(offset, target);
+    worker.sendData(request, target.position());
   }
 
   private Attributes readAttributes(Node node, ByteBuffer body) throws IOException {

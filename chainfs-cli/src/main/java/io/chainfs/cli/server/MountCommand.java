@@ -31,12 +31,23 @@ public final class MountCommand extends ClientCommand {
       description = "Give every local user the access of the mount's certificate.")
   boolean allowOther;
 
+  /**
+   * Gains private mappings, execution and {@code sendfile}. Off, because the kernel can return old
+   * content or zeros from the pages of a file that changes. Turn it on for files that do not change
+   * while they are open. See "sendfile and the page cache" in journal/mount.md.
+   */
+  @Option(
+      names = "--allow-page-cache",
+      description = "Allow mmap, exec and sendfile. Only for files that do not change while open.")
+  boolean allowPageCache;
+
   @Override
   protected void runCommand() throws IOException {
     Addresses.disableJvmCache();
     Logging.configureServer(null);
     RemotePath root = parsePath(path);
-    Mount mount = new Mount(root.client(), root.path(), mountPoint, readOnly, allowOther);
+    Mount mount =
+        new Mount(root.client(), root.path(), mountPoint, readOnly, allowOther, allowPageCache);
     try (Cleanup unused = Cleanup.register(mount)) {
       getErrorWriter().println("Mounted " + root + " at " + mountPoint);
       mount.awaitUnmount();

@@ -262,19 +262,26 @@ class MountFaultsIT {
     assertThat(readFile("log")).isEqualTo("abc");
   }
 
-  /** The kill comes when the invalidation of a page waits for a read, or after 100 attempts. */
+  /** The kill comes when a notification waits for the read of a page, or after 100 attempts. */
   @Test
-  void killEndsAMountThatIsInvalidatingPages() throws IOException {
+  void killEndsAMountThatIsRaisingALength() throws IOException {
     String script =
         """
-        seq 200000 >file
+        : >file
+        python3 -c '
+        import os
+        output = os.open("file", os.O_WRONLY | os.O_APPEND)
+        while True:
+            os.write(output, b"x")' 2>/dev/null &
         for index in 1 2 3 4; do
           python3 -c '
-        import os
+        import contextlib, os
         output = os.open(os.devnull, os.O_WRONLY)
+        source = os.open("file", os.O_RDONLY)
         while True:
-            with open("file") as source:
-                os.sendfile(output, source.fileno(), 0, 1 << 20)' 2>/dev/null &
+            offset = max(0, os.fstat(source).st_size - 1)
+            with contextlib.suppress(OSError):
+                os.sendfile(output, source, offset, 1)' 2>/dev/null &
         done
         cd /
         for attempt in {1..100}; do

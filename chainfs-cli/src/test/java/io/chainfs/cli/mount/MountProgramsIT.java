@@ -29,7 +29,8 @@ import org.junit.jupiter.api.io.TempDir;
 
 /**
  * Runs unchanged programs in {@code $FIRST}, and checks the results through a second mount of that
- * directory, {@code $SECOND}. {@code .ci/install-mount-programs} installs the programs.
+ * directory, {@code $SECOND}. {@code $CACHED} is a third, with {@code --allow-page-cache}. {@code
+ * .ci/install-mount-programs} installs the programs.
  */
 @ExtendWith(RequiresFuse.class)
 class MountProgramsIT {
@@ -57,6 +58,7 @@ class MountProgramsIT {
 
   private static MountProcess first;
   private static MountProcess second;
+  private static MountProcess cached;
 
   @TempDir Path localDirectory;
   private String name;
@@ -65,12 +67,14 @@ class MountProgramsIT {
   static void startMounts() throws IOException {
     first = new MountProcess(CLUSTER.getUri().toString(), "/", Map.of());
     second = new MountProcess(CLUSTER.getUri().toString(), "/", Map.of());
+    cached = new MountProcess(CLUSTER.getUri().toString(), "/", Map.of(), "--allow-page-cache");
   }
 
   @AfterAll
   static void stopMounts() throws IOException {
     first.close();
     second.close();
+    cached.close();
   }
 
   @BeforeEach
@@ -123,12 +127,47 @@ class MountProgramsIT {
     assertThat(byteCount).as("byte count at the former end").isEqualTo("3");
   }
 
+  /** The pause delays a reply with the former length until the request of lseek is queued. */
+  @Test
+  @ExpectedFailure("end of file after a remote truncation")
+  void endOfFileBesideDelayedStatCallsSeesARemoteTruncation() throws IOException {
+    String script =
+        """
+        python3 - <<'END'
+        import os, signal, threading, time
+        writer = os.open("log", os.O_CREAT | os.O_WRONLY | os.O_APPEND | os.O_DSYNC)
+        reader = os.open(os.environ["SECOND"] + "/log", os.O_RDONLY)
+        pid = int(os.environ["PID"])
+        def repeat_stat():
+            while True:
+                os.fstat(reader)
+        for _ in range(4):
+            threading.Thread(target=repeat_stat, daemon=True).start()
+        for _ in range(500):
+            os.write(writer, b"abc")
+            os.fstat(reader)
+            time.sleep(0.01)
+            os.kill(pid, signal.SIGSTOP)
+            try:
+                os.ftruncate(writer, 1)
+            finally:
+                threading.Timer(0.02, os.kill, (pid, signal.SIGCONT)).start()
+            if (length := os.lseek(reader, 0, os.SEEK_END)) != 1:
+                break
+        print(length)
+        END
+        """;
+    assertThat(runScript("export PID=" + second.getProcess().pid() + "\n" + script))
+        .as("end of file after a remote truncation")
+        .isEqualTo("1\n");
+  }
+
   @Test
   void javaCopiesFiles() throws IOException {
     runScript("seq 400000 >file");
-    Path source = second.getDirectory().resolve(name).resolve("file");
-    Files.copy(source, localDirectory.resolve("copied"));
-    try (FileChannel input = FileChannel.open(source);
+    Path source = Path.of(name, "file");
+    Files.copy(second.getDirectory().resolve(source), localDirectory.resolve("copied"));
+    try (FileChannel input = FileChannel.open(cached.getDirectory().resolve(source));
         FileChannel output =
             FileChannel.open(localDirectory.resolve("transferred"), CREATE, WRITE)) {
       while (output.size() < input.size()) {
@@ -284,6 +323,7 @@ class MountProgramsIT {
         Map.of(
             "FIRST", first.getDirectory().resolve(name),
             "SECOND", second.getDirectory().resolve(name),
+            "CACHED", cached.getDirectory().resolve(name),
             "LOCAL", localDirectory),
         "mkdir -p \"$FIRST\"; cd \"$FIRST\"; " + script);
   }

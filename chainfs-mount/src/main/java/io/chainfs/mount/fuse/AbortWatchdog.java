@@ -8,7 +8,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * A shell that aborts the connection once this process is killed. An invalidation can wait in the
+ * A shell that aborts the connection once this process is killed. A notification can wait in the
  * kernel for a read that the killed process will never answer. Its thread then keeps the process
  * and the connection alive, and every caller would hang.
  */

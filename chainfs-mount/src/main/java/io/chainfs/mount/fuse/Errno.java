@@ -8,6 +8,7 @@ public enum Errno {
   EIO(5),
   EBADF(9),
   EACCES(13),
+  EFAULT(14),
   EBUSY(16),
   EEXIST(17),
   ENODEV(19),

@@ -2,6 +2,7 @@ package io.chainfs.mount.fuse;
 
 import com.sun.jna.LastErrorException;
 import com.sun.jna.Memory;
+import com.sun.jna.Pointer;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
@@ -34,7 +35,10 @@ public final class FuseConnection {
   /** The size of {@code fuse_out_header}. */
   private static final int REPLY_HEADER_SIZE = 16;
 
-  private static final int FUSE_NOTIFY_INVAL_INODE = 2;
+  private static final int FUSE_NOTIFY_STORE = 4;
+
+  /** The size of {@code fuse_out_header} and {@code fuse_notify_store_out}. */
+  private static final int STORE_HEADER_SIZE = REPLY_HEADER_SIZE + 24;
 
   /** Bounds on the workers that are not blocked. The gap between them avoids restarts. */
   private static final int MIN_AVAILABLE_WORKERS =
@@ -98,17 +102,27 @@ public final class FuseConnection {
     sendReply(request, -errno.getNumber(), allocateReply(0));
   }
 
-  /** Removes a range from the page cache. Blocks while a read of that range is unanswered. */
-  @SuppressWarnings("ByteBufferBackingArray")
-  public void invalidatePages(long nodeId, long offset, long size) {
-    ByteBuffer message = allocateReply(24).putLong(nodeId).putLong(offset).putLong(size);
-    message.putInt(0, message.position()).putInt(4, FUSE_NOTIFY_INVAL_INODE);
-    try {
-      Libc.write(descriptor, message.array(), message.position());
+  /**
+   * Raises the kernel's length of a file to the positive {@code length}, and never lowers it.
+   * Blocks while a read of the last page is unanswered.
+   *
+   * <p>Only a store of at least one byte does that, and a stored byte can make its page valid. The
+   * kernel sets the length before it copies the byte, so the byte's address is null.
+   */
+  public void raiseLength(long nodeId, long length) {
+    try (Memory header = new Memory(STORE_HEADER_SIZE)) {
+      ByteBuffer fields = header.getByteBuffer(0, STORE_HEADER_SIZE).order(ByteOrder.nativeOrder());
+      fields.putInt(STORE_HEADER_SIZE + 1).putInt(FUSE_NOTIFY_STORE).putLong(0);
+      fields.putLong(nodeId).putLong(length - 1).putInt(1).putInt(0);
+      Libc.writev(descriptor, new long[] {Pointer.nativeValue(header), STORE_HEADER_SIZE, 0, 1}, 2);
     } catch (LastErrorException e) {
-      // ENOENT means that the kernel has evicted the inode, and its pages with it.
-      if (e.getErrorCode() != Errno.ENOENT.getNumber() && !disconnection.isDone()) {
-        LOGGER.error("The kernel refused to invalidate nodeId={}: {}", nodeId, e.getMessage());
+      // ENOENT means that the kernel has no such inode, and so no length.
+      int number = e.getErrorCode();
+      if (number != Errno.EFAULT.getNumber()
+          && number != Errno.ENOENT.getNumber()
+          && !disconnection.isDone()) {
+        LOGGER.error(
+            "The kernel refused length={} of nodeId={}: {}", length, nodeId, e.getMessage());
       }
     }
   }

@@ -37,6 +37,8 @@ final class Libc {
 
   static native long write(int descriptor, byte[] buffer, long size) throws LastErrorException;
 
+  static native long writev(int descriptor, long[] vectors, int count) throws LastErrorException;
+
   static native int getuid();
 
   static native int getgid();
