@@ -55,7 +55,8 @@ record AuditRecord(
       if ((!field.hasPresence() || message.hasField(field))
           && field.getType() != FieldDescriptor.Type.BYTES
           && !field.getName().equals("call")) {
-        generator.writeFieldName(field.getName());
+        // A second "user" would hide the caller from a JSON parser.
+        generator.writeFieldName(field.getName().equals("user") ? "target_user" : field.getName());
         writeValue(generator, message.getField(field));
       }
     }
