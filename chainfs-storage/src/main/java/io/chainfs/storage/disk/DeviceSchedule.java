@@ -15,12 +15,38 @@ import java.time.Duration;
 
 /**
  * Assigns consecutive time slots to the background operations of one device, so that they do not
- * reach it in bursts. The only state is the end of the last slot, on the host's monotonic clock.
- * Nothing is held, so a process that stops delays no other. Thread-safe.
+ * reach it in bursts, and holds the share of time that they may take. Times are on the host's
+ * monotonic clock. Nothing is held, so a process that stops delays no other. Thread-safe.
  */
 public final class DeviceSchedule {
+  /** The slots of different resources may overlap. */
+  public enum Resource {
+    DEVICE(0),
+    /** Copies bytes from the page cache. */
+    PROCESSOR(8);
+
+    /** The position of the end of the last slot. */
+    private final int offset;
+
+    Resource(int offset) {
+      this.offset = offset;
+    }
+  }
+
   /** Beyond this wait, slots overlap. It also bounds the effect of a wrong stored value. */
-  private static final long MAX_WAIT_NANOS = Duration.ofMillis(100).toNanos();
+  private static final long MAX_WAIT_NANOS = Duration.ofMillis(250).toNanos();
+
+  /** Background work never stops. */
+  private static final double MIN_SHARE = 0.03;
+
+  private static final double INITIAL_SHARE = 0.25;
+
+  /** A share of 1 keeps one task running on the device. */
+  private static final double MAX_SHARE = 4;
+
+  private static final int SHARE_OFFSET = 16;
+  private static final int ADJUSTMENT_TIME_OFFSET = 24;
+  private static final int STATE_BYTES = 32;
 
   private static final VarHandle LONG_VIEW =
       MethodHandles.byteBufferViewVarHandle(long[].class, ByteOrder.nativeOrder());
@@ -29,7 +55,7 @@ public final class DeviceSchedule {
 
   /** Creates a schedule that no other process shares. */
   public DeviceSchedule() {
-    this(ByteBuffer.allocateDirect(Long.BYTES));
+    this(ByteBuffer.allocateDirect(STATE_BYTES));
   }
 
   private DeviceSchedule(ByteBuffer memory) {
@@ -39,22 +65,50 @@ public final class DeviceSchedule {
   /** Opens the schedule of all processes that map {@code file}, which is created if absent. */
   static DeviceSchedule mapFile(Path file) throws IOException {
     try (FileChannel channel = FileChannel.open(file, CREATE, READ, WRITE)) {
-      if (channel.size() < Long.BYTES) {
+      if (channel.size() < STATE_BYTES) {
         // A store to a hole of a full tmpfs would raise SIGBUS, so the page is allocated here.
-        channel.write(ByteBuffer.allocate(Long.BYTES), 0);
+        channel.write(ByteBuffer.allocate(STATE_BYTES), 0);
       }
-      return new DeviceSchedule(channel.map(FileChannel.MapMode.READ_WRITE, 0, Long.BYTES));
+      return new DeviceSchedule(channel.map(FileChannel.MapMode.READ_WRITE, 0, STATE_BYTES));
     }
   }
 
   /** Returns the start of the reserved slot, which is not before {@code nowNanos}. */
-  public long reserveSlot(long nowNanos, long durationNanos) {
+  public long reserveSlot(Resource resource, long nowNanos, long durationNanos) {
     while (true) {
-      long endNanos = (long) LONG_VIEW.getVolatile(memory, 0);
+      long endNanos = getLong(resource.offset);
       long startNanos = nowNanos + Math.max(0, Math.min(MAX_WAIT_NANOS, endNanos - nowNanos));
-      if (LONG_VIEW.compareAndSet(memory, 0, endNanos, startNanos + durationNanos)) {
+      if (LONG_VIEW.compareAndSet(memory, resource.offset, endNanos, startNanos + durationNanos)) {
         return startNanos;
       }
     }
+  }
+
+  public boolean hasSlotEndingAfter(long timeNanos) {
+    return getLong(Resource.DEVICE.offset) - timeNanos > 0
+        || getLong(Resource.PROCESSOR.offset) - timeNanos > 0;
+  }
+
+  public double getShare() {
+    double share = Double.longBitsToDouble(getLong(SHARE_OFFSET));
+    return share >= MIN_SHARE && share <= MAX_SHARE ? share : INITIAL_SHARE;
+  }
+
+  /**
+   * Multiplies the share by a {@code factor} that applies to the last {@code intervalNanos}. The
+   * part of that interval for which another process has already adjusted the share does not count,
+   * so the share changes at the same speed for any number of processes. Of two simultaneous calls,
+   * one may be lost.
+   */
+  public void scaleShare(double factor, long nowNanos, long intervalNanos) {
+    long previousNanos = (long) LONG_VIEW.getAndSet(memory, ADJUSTMENT_TIME_OFFSET, nowNanos);
+    double exponent = Math.max(0, Math.min(1, (double) (nowNanos - previousNanos) / intervalNanos));
+    double share = getShare() * StrictMath.pow(factor, exponent);
+    double boundedShare = Math.max(MIN_SHARE, Math.min(MAX_SHARE, share));
+    LONG_VIEW.setVolatile(memory, SHARE_OFFSET, Double.doubleToLongBits(boundedShare));
+  }
+
+  private long getLong(int offset) {
+    return (long) LONG_VIEW.getVolatile(memory, offset);
   }
 }

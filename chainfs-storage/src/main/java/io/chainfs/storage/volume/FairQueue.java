@@ -45,6 +45,9 @@ public final class FairQueue {
   private static final long ACTIVITY_THRESHOLD_NANOS = Duration.ofMillis(100).toNanos();
   private static final long MAX_ACTIVITY_NANOS = Duration.ofMillis(200).toNanos();
 
+  /** A slow device, which takes the share to its minimum, is no reason to stop cached reads. */
+  private static final double MIN_PROCESSOR_SHARE = 0.25;
+
   private static final long READ_TIMEOUT_NANOS = Duration.ofSeconds(2).toNanos();
 
   private final int threadCount;
@@ -61,7 +64,7 @@ public final class FairQueue {
 
   FairQueue(int threadCount, DeviceSchedule schedule, long nowNanos) {
     this.schedule = schedule;
-    throttle = new BackgroundThrottle(nowNanos);
+    throttle = new BackgroundThrottle(schedule, nowNanos);
     this.threadCount = threadCount;
     logActivityEndNanos = nowNanos;
     lastUpdateNanos = nowNanos;
@@ -82,8 +85,8 @@ public final class FairQueue {
   }
 
   /** See {@link BackgroundThrottle}. */
-  public synchronized double getBackgroundShare() {
-    return throttle.getShare();
+  public double getBackgroundShare() {
+    return schedule.getShare();
   }
 
   /** Returns whether a log on this device receives frequent flushes. */
@@ -226,7 +229,7 @@ public final class FairQueue {
           (Math.min(durationNanos, MAX_CHARGE_NANOS) - flow.meanDurationNanos) / 4;
     }
     boolean throttled = flow.workClass.isBackground() && isLogBusy(request.loop.nanoTime());
-    double scaledNanos = durationNanos / (throttled ? throttle.getShare() : 1);
+    double scaledNanos = durationNanos / (throttled ? flow.getShare() : 1);
     flow.lastCharge = Math.min((long) scaledNanos, MAX_CHARGE_NANOS) * 100 / flow.workClass.weight;
     flow.virtualNanos += flow.lastCharge - request.estimatedCharge;
     flow.addRunningTasks(request.hung ? 0 : -1);
@@ -238,6 +241,7 @@ public final class FairQueue {
   private final class Flow {
     private final Disk.Queue queue;
     private final WorkClass workClass;
+    private final DeviceSchedule.Resource resource;
     private final int maxRunningCount;
     private final ArrayDeque<Request> requests = new ArrayDeque<>();
     private long virtualNanos;
@@ -251,7 +255,17 @@ public final class FairQueue {
     Flow(WorkClass workClass) {
       this.workClass = workClass;
       queue = workClass.queue;
+      resource =
+          workClass == WorkClass.CACHED_READ
+              ? DeviceSchedule.Resource.PROCESSOR
+              : DeviceSchedule.Resource.DEVICE;
       maxRunningCount = (threadCount * workClass.threadPercent + 99) / 100;
+    }
+
+    double getShare() {
+      return Math.max(
+          schedule.getShare(),
+          resource == DeviceSchedule.Resource.DEVICE ? 0 : MIN_PROCESSOR_SHARE);
     }
 
     boolean canStart() {
@@ -276,7 +290,7 @@ public final class FairQueue {
       if (!hasSlot) {
         hasSlot = true;
         slotStartNanos =
-            schedule.reserveSlot(nowNanos, (long) (meanDurationNanos / throttle.getShare()));
+            schedule.reserveSlot(resource, nowNanos, (long) (meanDurationNanos / getShare()));
         slotWaitNanos = slotStartNanos - nowNanos;
       }
       return slotStartNanos - nowNanos;

@@ -13,7 +13,7 @@ public enum WorkClass {
   /**
    * Those that the page cache serves. Copying them slows flushes too, but not through the device.
    */
-  CACHED_READ(Disk.Queue.READ, 25, 50),
+  CACHED_READ(Disk.Queue.READ, 100, 50),
   REPAIR(Disk.Queue.WRITE, 50, 50),
   /** Moves bytes from the log to replica files. */
   REWRITE(Disk.Queue.WRITE, 50, 50),
@@ -46,8 +46,9 @@ public enum WorkClass {
   /** Returns whether the class yields to the log. */
   boolean isBackground() {
     return switch (this) {
-      case BULK, BULK_READ, REPAIR, REWRITE, DELETION, SCRUB, BULK_VERIFICATION -> true;
-      case RECOVERY, READ, CACHED_READ, URGENT_REWRITE, LOG_GROWTH, VERIFICATION -> false;
+      case BULK, BULK_READ, CACHED_READ, REPAIR, REWRITE, DELETION, SCRUB, BULK_VERIFICATION ->
+          true;
+      case RECOVERY, READ, URGENT_REWRITE, LOG_GROWTH, VERIFICATION -> false;
     };
   }
 

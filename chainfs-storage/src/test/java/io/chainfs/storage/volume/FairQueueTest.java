@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.function.IntSupplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -59,11 +60,12 @@ class FairQueueTest {
   }
 
   /**
-   * The target is 1,450 µs, which the mean reaches when background work takes 22.5% of the time.
+   * The target is 1,200 µs, which the weighted mean reaches when background work takes 25% of the
+   * time.
    */
   @Test
   void backgroundWorkTakesAsMuchAsKeepsTheLogAtItsTarget() {
-    IntSupplier logWriteMicros = () -> runningCount > 0 ? 3000 : 1000;
+    IntSupplier logWriteMicros = () -> runningCount > 0 ? 1583 : 1000;
     keepBacklogged(WorkClass.BULK);
     runLog(Duration.ofSeconds(5), logWriteMicros);
 
@@ -75,7 +77,7 @@ class FairQueueTest {
     for (int index = 1; index < 4; index++) {
       volumes.add(createVolume());
     }
-    IntSupplier logWriteMicros = () -> 1000 + 1000 * runningCount;
+    IntSupplier logWriteMicros = () -> 1000 + 380 * runningCount;
     keepBacklogged(WorkClass.BULK);
     runLog(Duration.ofSeconds(5), logWriteMicros);
     taskCounts.clear();
@@ -85,6 +87,7 @@ class FairQueueTest {
     assertThat(overlappingTaskCount).isLessThan(taskCounts.get(WorkClass.BULK) / 50);
   }
 
+  /** No task waits more than 250 ms for its slot. */
   @Test
   void eachProcessOnACrowdedSlowDeviceKeepsItsMinimum() {
     for (int index = 1; index < 4; index++) {
@@ -94,7 +97,7 @@ class FairQueueTest {
     runLog(Duration.ofSeconds(5), () -> 500);
     runLog(Duration.ofSeconds(1), () -> 5000);
 
-    assertThat(measureBusyFraction(WorkClass.BULK, () -> 5000)).isBetween(4 * 0.025, 4 * 0.05);
+    assertThat(measureBusyFraction(WorkClass.BULK, () -> 5000)).isBetween(4 * 0.019, 4 * 0.03);
   }
 
   @Test
@@ -108,10 +111,39 @@ class FairQueueTest {
     assertThat(measureBusyFraction(WorkClass.BULK, () -> 500)).isGreaterThan(0.9);
   }
 
+  /** The plain mean of these writes is within the margin at any share. */
   @Test
-  void cachedReadsKeepTheirWeightOnASlowDevice() {
+  void rareLongWritesReduceTheShare() {
+    Random random = new Random(1);
+    IntSupplier logWriteMicros = () -> runningCount > 0 && random.nextInt(50) == 0 ? 5000 : 500;
+    keepBacklogged(WorkClass.BULK);
+    runLog(Duration.ofSeconds(5), logWriteMicros);
+
+    assertThat(measureBusyFraction(WorkClass.BULK, logWriteMicros)).isBetween(0.1, 0.3);
+  }
+
+  @Test
+  void unusedShareDoesNotGrow() {
+    double initialShare = schedule.getShare();
+    runLog(Duration.ofSeconds(5), () -> 500);
+
+    assertThat(schedule.getShare()).isEqualTo(initialShare);
+  }
+
+  @Test
+  void cachedReadsTakeAsMuchAsKeepsTheLogAtItsTarget() {
+    IntSupplier logWriteMicros = () -> 1000 + 380 * runningCount;
+    keepBacklogged(WorkClass.CACHED_READ);
+    runLog(Duration.ofSeconds(5), logWriteMicros);
+
+    assertThat(measureBusyFraction(WorkClass.CACHED_READ, logWriteMicros)).isBetween(0.35, 0.55);
+  }
+
+  @Test
+  void cachedReadsKeepAQuarterOfTheTimeOnASlowDevice() {
     keepBacklogged(WorkClass.CACHED_READ);
     runLog(Duration.ofSeconds(5), () -> 500);
+    runLog(Duration.ofSeconds(1), () -> 5000);
 
     assertThat(measureBusyFraction(WorkClass.CACHED_READ, () -> 5000)).isBetween(0.2, 0.3);
   }
