@@ -179,3 +179,64 @@ The launcher puts each node into its own autogroup, which probably explains why 
 | Weight 6 instead of 25, on machine C (unchanged: 7.8, 8.8) | 532 | 5.1, 4.6 |
 
 None was kept. Yielding is within the noise, sleeping slows streams on idle hosts too, and a kernel that wakes a thread on an idle core should not need either. That last claim is untested.
+
+## Fourth pass: a target that follows the tail
+
+60 logs on 12 nodes, 32 cores, one virtual disk, three machines. [The patch](programs/weighted-throttle-switches.patch) has the driver and the last machine's switches.
+Each figure is a phase of 1.5 to 7 s, and phases alternated within one run. Streams have files of 256 MiB, and logs do not roll.
+
+### The limit, and where the time goes
+
+The disk writes 1 MiB in 0.68 ms, or 1,500 MB/s, but only in bursts. Two machines became slow for seconds at a time once they wrote about 420 and 290 MB/s continuously:
+the p99 of a small write then rose from 0.3 to 4.9 ms, and that of flushes to 10-55 ms. Growing logs take 120 to 180 MB/s, about half of it for zeroing and most of the rest for padding.
+So they leave 110 to 250 MB/s, or **37 to 83 MB/s of streams** with three copies.
+
+| Beside the logs | Mean log write, ms | Flush p50 / p99, ms | Written; read, MB/s |
+|---|---|---|---|
+| Nothing | 0.44 to 0.49 | 1.5 to 1.6 / 2.9 to 3.7 | |
+| Writes at a fixed rate | 0.59 | 1.9 / 5.7 | 81 |
+| Writes and deletions under the old control | 0.81 | 2.4 / 6.8 to 10.4 | 94 |
+| Cached reads of weight 25 | 0.56 to 0.67 | 2.1 to 2.3 / 5.2 to 10.0 | 0; 2,200 to 2,500 |
+| Of weight 6 | 0.51 | 1.8 / 4.7 to 5.2 | 0; 578 |
+
+A flush waits for up to two writes on each of three nodes, so a fifth more per write adds 55 to 80% to the p99. **The control did what it was told, and its target was wrong:**
+1.2 times the mean plus 0.25 ms is 1.7 times the mean on this disk. Cached reads were not controlled at all. With warm JVMs, all threads that carry flushes together waited for a core for 369 ms per second beyond 0.5 ms each,
+behind bulk loops, collectors, read threads and the readers themselves.
+
+### Changes
+
+They were measured only together.
+
+- **Each write is weighted by its duration.** One stall of 5 ms among 70 writes of 0.5 ms moves a plain mean by 13%, although it delays a tenth of the interval's flushes. The weighted mean doubles.
+- **The margin is a fifth of the baseline,** and at least 0.1 ms. The share moves in proportion to the distance from the target, so that noise averages out in so narrow a margin.
+- **One share for the device,** beside the schedule. Proportional steps have no additive term that would make separate shares converge, and a chain is as fast as its slowest member.
+- **Only a share that is used grows.** It was at its maximum of 4 whenever a stream started.
+- **Cached reads follow the share,** in slots of their own, and pause for the baseline. They keep a quarter of one thread per device, and may now exceed that where they do no harm.
+- **A slot may be 250 instead of 100 ms away.** Two dozen waiting classes need 120 ms at the new rates, and beyond the bound slots overlap. On a crowded slow device, this lowers a node's minimum from 3% to 2% for tasks of 5 ms.
+
+| Two writers and two readers; written files are read once and deleted | p50, ms | p99 of three phases, ms | Written; read, MB/s |
+|---|---|---|---|
+| Logs alone | 1.6 | 4.7, 6.7, 2.6 | |
+| Old control | 2.9 | 8.6, 16.8, 7.8 | 82; 2,036 |
+| **New control** | 2.0 | 6.3, 5.7, 4.3 | 37; 863 |
+| With steps of 2 MiB, written in pieces of 256 KiB, and truncation in pieces of 512 KiB | 1.9 | 5.8, 5.0, 4.4 | 22; 719 |
+| The same with a margin of 0.4 | 2.2 | 12.5, 5.5, 5.9 | 42; 1,202 |
+| Only the larger steps, with that margin | 2.0 | 13.2, 5.6, 4.6 | 39; 793 |
+
+**This is a trade: the tail halves, and so do the streams.** The tail is the customer's first figure, so it decides.
+
+### What did not help
+
+The hope was a cheaper byte, so that both targets could be met with room to spare. Writes ran at a fixed 300 MB/s, and phases in which the disk was slow are left out.
+
+| Option | p99 per phase, ms | Verdict |
+|---|---|---|
+| Steps of 1 MiB | 5.6, 6.1, 5.7, 5.3 | Kept |
+| In pieces of 256 KiB; of 128 KiB with gaps of 0.1 ms | 5.7, 5.9, 5.5, 5.3; 5.6, 5.8, 5.2, 4.7 | The size of a request is not the cost |
+| Steps of 512 KiB | 5.8, 5.8 | |
+| Of 2 MiB in pieces with gaps; of 4 MiB in pieces | 5.1, 4.9, 4.0; 4.7, 5.3 | Fewer syncs gain a little at a fixed rate, but nothing under the control above |
+| Truncation by 4 MiB; by 512 KiB, without writes | 3.9, 4.8, 3.0, 4.2; 2.7, 3.6, 3.8, 2.8 | Not repeated on the next machine: 3.3 against 3.6 |
+| Cached reads with; without poll pacing | 10.0, 6.4, 5.5; 6.7, 7.7, 6.7 | Pacing is not the cause |
+
+Not built: reusing the files of deleted replicas. On a busy host, `chain-floor.c` had the same p99 beside overwrites as alone, in one of two runs. But that gains only where streams are deleted as fast as they are written.
+The largest remaining lever is the logs' own traffic, which is 11 to 16 times their bytes while the journal grows.

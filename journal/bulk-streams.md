@@ -113,6 +113,24 @@ of its backlog per second. Its gain was not measured.
 Start-up was left unchanged: of 350 ms for `ls --help`, the script takes 35, the JVM 100, and the option parser most of
 the rest. Mapping the class archive without relocation saved 25 ms.
 
+## A regression that was a cold cluster
+
+One stream of 0.5.0 wrote 208 MB/s, where 0.4.0 had written 525. The first figure was from a new cluster, and the comparison was wrong: **both releases are that slow on their first stream.**
+`bench stream` on 12 nodes and 32 cores, with clusters in alternation:
+
+| MB/s | be5656da | 9a6d3f5d |
+|---|---|---|
+| First stream of a cluster | 154, 198 | 185, 209 |
+| Second stream, one run | 508 | 532 |
+| Its read from the page cache | 2,127 | 2,770 |
+| CPU time of the compiler threads during the first; the second, s | 124, 111; 22 | 135, 115; 18 |
+
+The suspected commit 90108e25 cannot act here: no task of a stream ran beside a busy log. The guess that new pages of the page cache are slow was wrong too, since a first stream with `O_DIRECT` wrote 224 MB/s.
+Twelve JVMs compile at once, and the servers take 50 to 74 instead of 17 ms of CPU time per MB. Whether that is the rest of the warm-up's queue or the bulk path, which the warm-up omits, is not known.
+
+A warm stream is at the disk's burst limit of 1,500 MB/s for three copies. In single runs, steps of 8 MiB gave 493 MB/s, and no poll pacing 499. Four streams directly after those wrote 292 MB/s, probably
+because the disk's [burst had ended](background-throttle.md#fourth-pass-a-target-that-follows-the-tail). Five times HDFS would need about 700 MB/s, which this disk cannot give.
+
 ## Open
 
 On machine B, a write directly after the command line cases reached only 122 to 143 MB/s, three times. The cause is

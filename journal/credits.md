@@ -208,3 +208,42 @@ The greedy client still misses the bound of 2. Here it also shares its JVM and t
 With three metadata members and their optimizing compilers on those cores, the row was 31, 113 and 1,434.
 
 A node that was paused for 200 of every 250 ms, beside 300 writers on saturated cores, was excluded after 3.6 s. No other node was blamed. The 20 s of an earlier test were not reproduced, and that rule is unchanged.
+
+# One head took the others' share
+
+## Problem
+
+With [eviction](log-reads.md#evicting-under-overload), the least share of 400 overloaded writers fell to between 0.20 and 0.43. With `DRIVER_OPTIONS=-Dheads=true`, `run-flow-control` prints the shares by head.
+The writers of one head were equal, but one of four heads gave its writers 2.5 times the mean and the others 0.4 to 0.6.
+
+The first guess was that the budgets of heads converge too weakly. A trace refuted it: the fast head's rate times its latency exceeded its budget, and only half of its writers counted as backlogged.
+
+A head's idle windows add up to four budgets. Above a budget of 800 KiB, each of its 100 streams had a larger idle window than the other members grant. Such a stream never exhausts the head's credit,
+so it never waits for admission. Its bytes raise the measured rate, that raises the budget, and that the window. Eviction only raised the rate to this threshold.
+
+## Fix
+
+At a head, an idle window is at most the budget divided by the backlogged clients. `CreditAllocatorTest.idleWindowDoesNotExceedTheShareOfABackloggedClient` covers it.
+Three alternating runs of that command on four cores of a busy host, with three phases each and no chain change:
+
+| | Least share | MB/s |
+|---|---|---|
+| Before | 0.34, 0.29, 0.59; 0.48, 0.45, 0.53; 0.81, 0.32, 0.35 | 41 to 54 |
+| After | 0.81, 0.83, 0.91; 0.87, 0.92, 0.92; 0.91, 0.81, 0.88 | 38 to 63 |
+
+That is an overload of about three times. Ten times was run only in `OverloadScenarioTest`.
+
+# A greedy client fills a shared disk
+
+60 logs on 12 nodes and 32 cores had a p99 of about 3 ms. Another JVM's client offered 256 MB/s in 64 streams. Phases of 1.5 to 3 s alternated, on two machines.
+
+| The client's budget at each head | Others' p99, ms | Stored; device writes, MB/s |
+|---|---|---|
+| Unchanged, which is its minimum of 128 KiB | 210, 95, 64, 23. 38, 48, 56 | 147; 695. 143; 541 |
+| 32 KiB | 50, 42, 47, 9. 49, 42, 87 | 108; 449. 42; 359 |
+| 12 KiB | 52, 61, 71, 31 | 37; 281 |
+
+**A smaller budget was the wrong guess, and none was kept.** The time is in the disk: log writes took 2 to 3.5 ms instead of 0.5. The client's bytes are logged three times, copied by standbys and preceded by zeros,
+which exceeds [what the disk sustains](background-throttle.md#fourth-pass-a-target-that-follows-the-tail). A window bounds a queue, but 12 heads with one packet each still keep the disk busy, and the bound of 2 needs it idle most of the time.
+
+That takes a rate limit for backlogged logs, from the background share. It was not built, because a gateway with thousands of logs looks the same after a stall, and would never catch up if its normal load exceeded that share.

@@ -58,7 +58,7 @@ run-flow-control . DIRECTORY 4 400 blocking 0 '20:20:0:taskset -acp 0-2 $PPID' '
 | Rewriting | 33, 44, 51; 34, 45, 55; 35, 46, 54 | 0.60 to 0.87 |
 | Evicting | 48, 52, 58; 65, 64, 65; 47, 50, 61 | **0.20 to 0.43** |
 
-No chain changed. Goodput rose by 28%, but **the least share fell below one half, and the cause is not known.** The guess that heads differ in their base latency was wrong: without that term in `CreditBudget`
+No chain changed. Goodput rose by 28%, but **the least share fell below one half,** for [a reason in the idle windows](credits.md#one-head-took-the-others-share). The guess that heads differ in their base latency was wrong: without that term in `CreditBudget`
 it was 0.31 to 0.46. With 60 writers of 2.4 MB/s each, two runs that evicted stored 41 MB/s and one that rewrote 29. In the last phase one writer then had no share, against 0.32.
 Those streams are fast enough to count as bulk, and probably waited for a background share at its minimum. That minimum has since been raised to its old value, without a new run.
 
