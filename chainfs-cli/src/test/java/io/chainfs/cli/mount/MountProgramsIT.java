@@ -301,8 +301,9 @@ class MountProgramsIT {
         parquet.write_table(table, "table.parquet", row_group_size=50000)
         parquet.write_to_dataset(table, "dataset", partition_cols=["part"])
         os.chdir(os.environ["SECOND"])
-        for memory_map in (False, True):
-            print(parquet.read_table("table.parquet", memory_map=memory_map).equals(table))
+        for mount, memory_map in (("SECOND", False), ("CACHED", True)):
+            path = os.environ[mount] + "/table.parquet"
+            print(parquet.read_table(path, memory_map=memory_map).equals(table))
         print(parquet.read_table("dataset", filters=[("part", "=", 1)]).num_rows)
         END
         """;
