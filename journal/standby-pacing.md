@@ -69,3 +69,28 @@ A waiting writer also pinged its head only every 2 s. In `OverloadScenarioTest.l
 
 The test then failed with another random sequence, because the timer of an earlier wait delayed the ping. With that fixed, ten seeds took at most 0.6 s.
 On the real disk, the 90th percentile of the detection was then 74 to 274 ms in six runs. A fixed ping interval of 250 ms was rejected by calculation: it costs 13% of the goodput of an overloaded core.
+
+## Result
+
+The pacer's gain, in three alternating scaled runs without faults on a busy host. The **emulated** disk gave 108 MB/s to logs that need 93. The later build also has other changes.
+
+| Build | Journal write, ms | Standbys, MB/s | p50, ms | p99, ms |
+|---|---|---|---|---|
+| 9a6d3f5d | 29, 23, 21 | 12, 9, 8 | 138, 111, 105 | 2,736, 803, 885 |
+| 0d09849e | 7.6, 7.3, 7.9 | 2, 2, 3 | 35, 35, 31 | 175, 594, 114 |
+| The same without standbys | 5.7, 5.8, 5.9 | 0 | 20, 28, 20 | 128, 90, 127 |
+
+So the least rate still costs more than 5% there. It is 3.5 MB/s of a slack of 15, against 6 of 60 at full size.
+
+**At full size the regression remains.** 0d09849e made 34,000, 15,000 and 69,000 flushes/s, and 0.4.0 made 49,000, 85,000 and 72,000 ([figures](../docs/performance.md#failures)).
+Standbys wrote under 3 MB/s while the disk was slow, but it then gave only 360 to 413 MB/s, so the backlog grew without them. It was slow for 12, 15 and 9 s of the 18, against 6, 6 and 9 s for 0.4.0.
+Three earlier runs with the pacer, on another machine and without 0.4.0, made 74,000, 88,000 and 56,000.
+
+A failure that met the fast disk and mostly ready standbys cost 0.4 to 0.9 s. The median chain change then took 200 to 440 ms, of which the leader's two calls took about half. A profile of the leader was flat.
+
+Open:
+
+- Whether the standbys' earlier bytes lengthen the slow phases. One run without standbys was also slow for its last 12 s, and these runs are too few to tell.
+- The blocked writers' second flush doubles a stall. Serving the oldest bytes first would save about a quarter by calculation, but heads do not know the age of a backlog.
+- Standbys follow the rings, so after a kill the busiest node had 588 to 669 streams, against a mean of 545.
+- The nodes' compilers take 6 to 9 cores for the first 15 s, and 3 to 7 after the first failure.

@@ -137,4 +137,4 @@ One attempt to compare runs with and without standbys exceeded its timeout in bo
 In the light shape, kills cost 42, 57 and 46 ms on e175e129, and 65, 46 and 96 ms on b3c55c3d. Six runs of d3910096, before the warm-ups, had 61 to 147 ms.
 
 The same command then alternated e98c2330, without standbys, with d3910096, which has them but none of those three changes. They made 32,000, 69,000 and 100,000 flushes/s against 19,000, 10,000 and 31,000.
-The first two pairs had up to one core of steal time. So the commits that add standbys suffice for the loss, and standbys do not yet yield to a saturated disk.
+The first two pairs had up to one core of steal time. So the commits that add standbys suffice for the loss, and standbys did not yield to a saturated disk. [standby-pacing.md](standby-pacing.md) continues this.
