@@ -3,8 +3,10 @@ package io.chainfs.simulation.scenario;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.chainfs.metadata.kv.InMemoryKeyValueStore;
+import io.chainfs.protocol.ChainFsException;
 import io.chainfs.protocol.Checksums;
 import io.chainfs.protocol.StorageMethods;
+import io.chainfs.protocol.message.ErrorCode;
 import io.chainfs.simulation.cluster.ClusterOptions;
 import io.chainfs.simulation.cluster.StorageHost;
 import io.chainfs.storage.disk.SimulatedDisk;
@@ -118,6 +120,37 @@ class DamagedOpenBlockScenarioTest extends Scenario {
 
     simulation.await(file.startLeaseRecovery());
     assertThat(file.verifyReplicas()).isEqualTo(200_100);
+  }
+
+  /** The evidence equals that of two members which have lost a flush. */
+  @Test
+  void recoveryThatLacksAChunkOfTheLongestMemberNamesTheCommandThatGivesItUp() {
+    file.startFlush(10_000);
+    holdNextFrame(matchDataPacketTo(chain.get(1)));
+    Replica longest = chain.get(0).getStore().listOpenReplicas().get(0);
+    simulation.runUntil(() -> longest.getDurableLength() == 210_000);
+    file.getClient().crash();
+    damageReplica(chain.get(0));
+    rebootMembers();
+    // The last bytes are still in the journal, so their damage is simulated in the reads.
+    network.addInterceptor(
+        frame -> {
+          if (frame.isRequest(StorageMethods.READ_REPLICA)
+              && frame.getDestination().equals(chain.get(0).getName())) {
+            frame.forgeError(new ChainFsException(ErrorCode.CHECKSUM_MISMATCH, "damaged chunk"));
+            frame.drop();
+          }
+        });
+    CompletableFuture<?> recovery = file.startLeaseRecovery();
+    simulation.runFor(Duration.ofSeconds(30));
+
+    assertThat(recovery).isNotDone();
+    assertThat(getPendingReason())
+        .contains(
+            "offset=200000", "'chainfs admin declare-lost " + chain.get(0).getAddress() + "'");
+    simulation.await(cluster.getDefaultClient().declareLost(chain.get(0).getAddress()));
+    simulation.await(recovery);
+    assertThat(file.verifyContent()).isEqualTo(200_000);
   }
 
   @ParameterizedTest

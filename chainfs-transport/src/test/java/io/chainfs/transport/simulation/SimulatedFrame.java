@@ -3,6 +3,7 @@ package io.chainfs.transport.simulation;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.MessageLite;
 import com.google.protobuf.Parser;
+import io.chainfs.protocol.ChainFsException;
 import io.chainfs.protocol.FrameType;
 import io.chainfs.protocol.RpcMethod;
 import io.chainfs.protocol.message.ErrorResponse;
@@ -151,6 +152,11 @@ public final class SimulatedFrame {
   /** Answers this request in place of the server, which still receives it unless it is dropped. */
   public void forgeResponse(MessageLite message) {
     forgeReply(encodeRpcFrame(FrameType.RESPONSE, RpcFrame.STATUS_OK, message));
+  }
+
+  /** Like {@link #forgeResponse}, for a refusal. */
+  public void forgeError(ChainFsException error) {
+    forgeReply(encodeRpcFrame(FrameType.RESPONSE, RpcFrame.STATUS_ERROR, error.toResponse()));
   }
 
   /** Resets the connection, which discards this frame and all others in transit. */

@@ -25,6 +25,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** The final length of a fenced block, and the copies that bring three nodes to that length. */
@@ -228,6 +229,8 @@ final class BlockRecoveryPlan {
       }
     }
     return CompletableFuture.allOf(copies.toArray(CompletableFuture<?>[]::new))
+        .exceptionallyCompose(
+            error -> CompletableFuture.failedFuture(addRemedy(ChainFsException.from(error))))
         .thenCompose(
             copied ->
                 fence.hasReturnedMember(decision)
@@ -237,6 +240,34 @@ final class BlockRecoveryPlan {
                             "another member of blockId=%d has returned"
                                 .formatted(block.getBlockId())))
                     : CompletableFuture.completedFuture(recovered.build()));
+  }
+
+  /** Only an operator can decide that the bytes which a damaged member alone had were unflushed. */
+  private ChainFsException addRemedy(ChainFsException error) {
+    if (error.getCode() != ErrorCode.CHECKSUM_MISMATCH || !decision.usesDamagedMembers()) {
+      return error;
+    }
+    List<Member> longerMembers =
+        decision.answers().stream().filter(answer -> answer.length() >= length).toList();
+    long remainingLength =
+        decision.answers().stream()
+            .mapToLong(Member::length)
+            .filter(answerLength -> answerLength < length)
+            .max()
+            .orElse(-1);
+    return remainingLength < 0
+        ? error
+        : new ChainFsException(
+            error.getCode(),
+            "%s; to give up the bytes from offset=%d, which may have been flushed, run %s"
+                .formatted(
+                    error.getMessage(),
+                    remainingLength,
+                    longerMembers.stream()
+                        .map(member -> fence.getNode(member).getAddress())
+                        .map("'chainfs admin declare-lost %s'"::formatted)
+                        .collect(Collectors.joining(" and "))),
+            error);
   }
 
   private CompletableFuture<Void> copyReplica(Node node, long replicaId, CopyListener listener) {
