@@ -10,7 +10,7 @@ Found by a review of the code and of its measurements: 84 chain changes without 
 **Other places.** A disk suspicion needs 130 ms and four times the wait of both peers, and the liveness probe has 2 s. Both are unchanged. So is the final timeout: a link that is silent for 600 ms,
 plus up to 3 s under reported overload, cannot be told from a cut one, and its chain changes.
 
-**Tests.** `ChainChangeScenarioTest.briefPauseOfAMemberChangesNoChain` and `briefPauseOfEachNewMemberRepeatsNoFirstPipeline` failed before.
+**Tests.** `briefPauseOfAMemberChangesNoChain` and `briefPauseOfEachNewMemberRepeatsNoFirstPipeline` failed before. They are now in `BriefPauseScenarioTest`, with [another setting](../chain-change-tail.md#tests).
 `SuspicionScenarioTest.eachAttemptOnAnUncommittedPipelineWaitsLonger` made four further attempts, and now makes one.
 
 **Measured.** Changes that blamed a node without a fault, in [the runs with a kill and a freeze](unconfirmed-continuation.md#cost):

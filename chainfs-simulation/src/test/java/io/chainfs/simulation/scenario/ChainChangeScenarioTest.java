@@ -305,6 +305,56 @@ class ChainChangeScenarioTest extends Scenario {
     file.closeAndVerify();
   }
 
+  /** The copies of all chains of the member would take longer than the pause. */
+  @ParameterizedTest
+  @CsvSource({"0,30,false", "120,150,false", "320,450,false", "240,300,true"})
+  void briefPauseOfAMemberCopiesNoLargeBlock(
+      int otherLogCount, int pauseMillis, boolean withStandby) {
+    file.closeAndVerify();
+    if (!withStandby) {
+      keepStandbysEmpty();
+    }
+    for (int index = 0; index < otherLogCount; index++) {
+      new ScenarioFile(cluster, "other" + index, BLOCK_BYTES, 1).writeAndFlush(1);
+    }
+    int prefixBytes = 16 << 20;
+    ScenarioFile log = new ScenarioFile(cluster, "large", 2L * prefixBytes, prefixBytes + 1000);
+    for (int length = 0; length < prefixBytes; length += 1 << 20) {
+      log.writeAndFlush(1 << 20);
+    }
+    // Small flushes turn the bulk stream into a log.
+    flushRepeatedly(List.of(log), Duration.ofMillis(100));
+    simulation.runFor(Duration.ofSeconds(withStandby ? 15 : 1));
+    List<StorageHost> members = log.locateChain();
+    List<StorageHost> standbys =
+        cluster.getStorageHosts().stream()
+            .filter(host -> !members.contains(host))
+            .filter(
+                host ->
+                    host.listReplicas().stream()
+                        .anyMatch(replica -> replica.getLength() >= prefixBytes))
+            .toList();
+    assertThat(standbys).hasSize(withStandby ? 1 : 0);
+    standbys.forEach(StorageHost::pause);
+    var suspicion =
+        interceptOnce(
+            frame ->
+                frame.isRequest(NamespaceMethods.ALLOCATE_PIPELINE)
+                    && frame.parseRequest(NamespaceMethods.ALLOCATE_PIPELINE).hasEarly(),
+            frame -> {});
+    var read = interceptOnce(ChainChangeScenarioTest::isCopyRead, frame -> {});
+    members.get(1).pause();
+    simulation.schedule(Duration.ofMillis(pauseMillis), members.get(1)::resume);
+
+    simulation.runUntil(log.startFlush(50)::isDone, Duration.ofMillis(pauseMillis + 20L));
+
+    assertThat(suspicion).isDone();
+    assertThat(read).isNotDone();
+    simulation.runFor(Duration.ofSeconds(5));
+    assertThat(log.locateChain()).isEqualTo(members);
+    assertThat(log.getMetrics().recoveryCount()).isZero();
+  }
+
   @ParameterizedTest
   @CsvSource({"0,15", "1,15", "2,15", "0,50", "1,50", "2,50"})
   void memberThatFreezesBeforeTheStandbyIsReadyDelaysNoFlushBy80Milliseconds(
