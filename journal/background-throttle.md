@@ -225,6 +225,20 @@ They were measured only together.
 
 **This is a trade: the tail halves, and so do the streams.** The tail is the customer's first figure, so it decides.
 
+### Separate runs
+
+[run-logs-beside-streams](programs/run-logs-beside-streams) alternates `bench wal` between a cluster with the change and one without, for 15 s each. That machine had steal time in four of the runs.
+
+| | p99, ms | Written; read, MB/s | Steal, cores |
+|---|---|---|---|
+| Logs alone | 5.7, 4.0, 14.8 | | 0.1, 0, 7.6 |
+| Old control | 22.4, 17.2, 25.0 | 82, 52, 60; 1,924, 1,904, 1,551 | 0.1, 3.9, 7.8 |
+| New control | 6.6, 18.8, 11.4 | 32, 14, 80; 512, 363, 1,421 | 0.5, 6.7, 0.2 |
+| New control, after a kill with 2.6 GB stored and `repair.delay=2s` | 9.0 | | 0.7 |
+
+Only the first round compares like with like. The last run with the new control directly followed the steal time, and probably began with a baseline and a share from it.
+The repair was not timed, and its p99 includes the kill.
+
 ### What did not help
 
 The hope was a cheaper byte, so that both targets could be met with room to spare. Writes ran at a fixed 300 MB/s, and phases in which the disk was slow are left out.
