@@ -97,6 +97,7 @@ One file for each design decision, and one in [bugs](bugs) for each class of bug
 - [Connecting a chain before it changes](standby-links.md)
 - [Standbys on a saturated disk](standby-pacing.md)
 - [Standby replicas](standby-replica.md)
+- [The tail of a chain change](chain-change-tail.md)
 - [Invariant checks in the storage node](storage-invariants.md)
 - [The restructuring of 0.5.0: what it did and did not achieve](structure-0.5.0.md)
 - [The tail under sustained load](sustained-load.md)

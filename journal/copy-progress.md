@@ -29,5 +29,5 @@ Dropping the doubling was considered and not tried: when many copies queue on on
 ## Limits
 
 - A lease recovery still has a second rule, for a target that heartbeats show as blocked. It acts after about 1 s, where the rate needs 5 s.
-- A rebalancing move has no history, so one that stays below 250 kB/s never finishes.
+- A rebalancing move had no history, so one below 250 kB/s never finished. Its limit now doubles with each abandoned move to the same target.
 - The `Slow*` and `Throttled*` scenarios pass without a change for this. No real processes were timed.

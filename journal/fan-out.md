@@ -33,3 +33,9 @@ flush takes longer than the 5 ms between records.
 The switch stays, because the median p50 improves 1.7 times, although one of three pairs gained almost nothing. It is off by default:
 the customer requires the chain, and a machine with many writers is slower with three times the packets. Followers gain little,
 probably because each new length is recorded in metadata.
+
+## A length that only one member could serve
+
+A paused writer had sent its last packet to only some members. A reader recorded their length, and once they stopped, reads waited for the lease to expire.
+No flushed byte was affected. A member now says in its answer that the log uses fan-out, and the reader records the shortest answer that arrives within the hedge delay.
+The first fix applied to every length that the head did not vouch for, and so changed reads after a restart too. The wait remains if the first reader could not reach the shortest member.

@@ -119,7 +119,7 @@ and the 286 seeds up to 2,000 that can restore pass. It did not run the whole su
 
 ### Weaker twins whose strict version fails
 
-None of these tests lost a byte. Each is a cost in latency or copying that continuations did not have, and each is open.
+None of these tests lost a byte. Each is a cost in latency or copying that continuations did not have. The first two have [since](chain-change-tail.md#tests) met their old limits.
 
 | Scenario | The old test required | Measured at 4d8a96e4 |
 |---|---|---|
