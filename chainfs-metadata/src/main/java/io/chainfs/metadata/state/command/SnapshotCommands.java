@@ -6,6 +6,7 @@ import io.chainfs.metadata.message.Caller;
 import io.chainfs.metadata.message.Command;
 import io.chainfs.metadata.message.CreateSnapshotCommand;
 import io.chainfs.metadata.message.ExtentRecord;
+import io.chainfs.metadata.message.FileIdGap;
 import io.chainfs.metadata.message.Inode;
 import io.chainfs.metadata.message.OpenFile;
 import io.chainfs.metadata.message.SnapshotRecord;
@@ -91,6 +92,15 @@ public final class SnapshotCommands {
         "the snapshot count of " + resolved.path(),
         snapshots.listSnapshots(rootId).size() - expired.size() + 1L,
         MAX_SNAPSHOTS_PER_ROOT);
+    List<FileIdGap> gaps =
+        tables.counters.getLastSnapshotId() == 0
+            ? FileIdGaps.findGaps(tables.records, tables.counters.getLastFileId())
+            : tables.counters.getSummary().getFileIdGapsList();
+    long fileIdCount =
+        tables.counters.getLastFileId() - gaps.stream().mapToLong(FileIdGap::getLength).sum();
+    // A new root takes one more ID.
+    tables.counters.checkSnapshotFileIds(fileIdCount + 1);
+    tables.counters.setFileIdGaps(gaps);
 
     // The open files have their flushed bytes only while the snapshot is taken. Restoring each
     // inode
@@ -108,11 +118,6 @@ public final class SnapshotCommands {
       }
     }
     SnapshotRoot.Builder root = getOrCreateRoot(rootId);
-    if (tables.counters.getLastSnapshotId() == 0) {
-      tables.counters.setFileIdGaps(
-          FileIdGaps.findGaps(tables.records, tables.counters.getLastFileId()));
-    }
-    long fileIdCount = tables.counters.getFileIdCount();
     snapshots.storeSnapshot(
         SnapshotRecord.newBuilder()
             .setSnapshotId(tables.counters.issueSnapshotId())

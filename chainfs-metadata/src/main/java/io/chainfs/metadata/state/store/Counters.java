@@ -26,6 +26,8 @@ public final class Counters {
   /** Snapshots' file IDs follow this one, and stay below 2^53, which JSON numbers hold exactly. */
   private static final long SNAPSHOT_FILE_ID_BASE = 1L << 52;
 
+  private static final long MAX_SNAPSHOT_FILE_ID = (1L << 53) - 1;
+
   private final RecordStore records;
   private final StateSummary.Builder summary;
 
@@ -44,14 +46,9 @@ public final class Counters {
     return Math.max(ROOT_ID, summary.getLastFileId());
   }
 
-  /** Changes the IDs of all files in snapshots, so it must precede the first snapshot. */
+  /** Other gaps change the IDs of all files in snapshots, so they must precede the first one. */
   public void setFileIdGaps(List<FileIdGap> gaps) {
     summary.clearFileIdGaps().addAllFileIdGaps(gaps);
-  }
-
-  /** Counts the file IDs that have been issued. */
-  public long getFileIdCount() {
-    return getFileIdIndex(getLastFileId());
   }
 
   /** Returns the position of an ID among the issued ones, from 1. */
@@ -72,9 +69,20 @@ public final class Counters {
     return fileId;
   }
 
+  /** Refuses {@code count} more IDs for snapshots if they would exceed their range. */
+  public void checkSnapshotFileIds(long count) throws ChainFsException {
+    Arguments.checkLimit(
+        "the snapshot's last file ID", getLastSnapshotFileId() + count, MAX_SNAPSHOT_FILE_ID);
+  }
+
+  /** The floor skips the IDs of the history that the latest restore has discarded. */
+  private long getLastSnapshotFileId() {
+    return SNAPSHOT_FILE_ID_BASE + getRestoreFloor() + summary.getSnapshotFileIdCount();
+  }
+
   /** Reserves the {@code count} IDs above the result. */
   public long reserveSnapshotFileIds(long count) {
-    long base = SNAPSHOT_FILE_ID_BASE + summary.getSnapshotFileIdCount();
+    long base = getLastSnapshotFileId();
     summary.setSnapshotFileIdCount(summary.getSnapshotFileIdCount() + count);
     return base;
   }
