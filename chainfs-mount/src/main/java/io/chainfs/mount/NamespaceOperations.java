@@ -8,12 +8,18 @@ import io.chainfs.mount.fuse.AttributeChange;
 import io.chainfs.mount.fuse.Attributes;
 import io.chainfs.mount.fuse.Errno;
 import io.chainfs.mount.fuse.ErrnoException;
+import io.chainfs.protocol.ChainFsException;
+import io.chainfs.protocol.message.ErrorCode;
 import java.io.IOException;
 import org.jspecify.annotations.Nullable;
 
 /** The changes of names and attributes. Thread-safe. */
 record NamespaceOperations(
-    ChainFsClient client, NodeTable nodes, PathResolver resolver, Leases leases) {
+    ChainFsClient client,
+    NodeTable nodes,
+    PathResolver resolver,
+    Leases leases,
+    RefusedRenames refusedRenames) {
   Attributes createDirectory(Node parent, String name, int mode) throws IOException {
     resolver.mutateAtPath(
         parent,
@@ -21,19 +27,39 @@ record NamespaceOperations(
     return resolver.lookUpEntry(parent, name);
   }
 
-  /** Deleting an open file fences its writer. */
-  void deleteEntry(Node parent, String name, boolean directory) throws IOException {
+  /** Must precede the open of a file, which may be the source of a copy. */
+  void recordOpen(int threadId, Node node) throws IOException {
+    if (refusedRenames.hasRefusal(threadId)
+        && refusedRenames.coversPath(threadId, nodes.getPath(node))) {
+      refusedRenames.recordOpen(threadId, resolver.runAtPath(node, status -> status));
+    }
+  }
+
+  /**
+   * Deleting an open file fences its writer, except after a {@linkplain RefusedRenames refusal}.
+   */
+  void deleteEntry(int threadId, Node parent, String name, boolean directory) throws IOException {
     resolver.mutateAtPath(
         parent,
         (conditional, parentPath) -> {
           String path = NodeTable.joinPath(parentPath, name);
-          conditional
-              .withPreconditions(new Precondition(path).withDirectory(directory))
-              .delete(path);
+          Precondition copied = directory ? null : refusedRenames.takeCondition(threadId, path);
+          try {
+            conditional
+                .withPreconditions(
+                    copied != null ? copied : new Precondition(path).withDirectory(directory))
+                .delete(path);
+          } catch (ChainFsException e) {
+            // After ESTALE, the kernel would repeat the call.
+            boolean changed =
+                e.getCode() == ErrorCode.LEASE_HELD || e.getCode() == ErrorCode.PRECONDITION_FAILED;
+            throw copied != null && changed ? refusedRenames.refuseDeletion(threadId, path) : e;
+          }
+          refusedRenames.endRename(threadId, path);
         });
   }
 
-  void renameEntry(Node.Location source, Node.Location destination, boolean overwrite)
+  void renameEntry(int threadId, Node.Location source, Node.Location destination, boolean overwrite)
       throws IOException {
     Node node = acquireNode(source);
     // A writer that is ending may be about to use the old path.
@@ -53,6 +79,11 @@ record NamespaceOperations(
               return closed;
             });
       }
+    } catch (ChainFsException e) {
+      if (e.getCode() == ErrorCode.INVALID_ARGUMENT) {
+        refusedRenames.recordRefusal(threadId, resolver.runAtPath(node, status -> status));
+      }
+      throw e;
     } finally {
       node.lock.unlock();
       nodes.removeReferences(node.id, 1);

@@ -67,7 +67,7 @@ final class RequestDispatcher implements FuseConnection.Handler {
     this.client = client;
     this.nodes = nodes;
     this.resolver = resolver;
-    namespace = new NamespaceOperations(client, nodes, resolver, leases);
+    namespace = new NamespaceOperations(client, nodes, resolver, leases, new RefusedRenames());
     files = new OpenFiles(client, nodes, resolver, leases);
     kernelCache = new KernelCache(connection, nodes, allowPageCache);
   }
@@ -156,6 +156,7 @@ final class RequestDispatcher implements FuseConnection.Handler {
       }
       case ACCESS -> checkAccess(node.attributes, body.getInt(0));
       case OPEN -> {
+        namespace.recordOpen(request.threadId(), node);
         OpenFile file = files.openFile(node, body.getInt(0));
         if ((body.getInt(0) & O_TRUNC) != 0) {
           kernelCache.recordTruncation(node);
@@ -172,7 +173,8 @@ final class RequestDispatcher implements FuseConnection.Handler {
           Replies.encodeEntry(
               namespace.createDirectory(node, request.readName(8), body.getInt(0) & MODE_MASK));
       case UNLINK, RMDIR -> {
-        namespace.deleteEntry(node, request.readName(0), request.opcode() == Opcode.RMDIR);
+        namespace.deleteEntry(
+            request.threadId(), node, request.readName(0), request.opcode() == Opcode.RMDIR);
         yield Replies.encodeEmpty();
       }
       case RENAME -> renameEntry(request, node, 8, 0);
@@ -250,7 +252,7 @@ final class RequestDispatcher implements FuseConnection.Handler {
     Node.Location source = new Node.Location(parent, request.readName(nameOffset));
     Node.Location destination =
         new Node.Location(newParent, request.readName(request.body().position()));
-    namespace.renameEntry(source, destination, /* overwrite= */ flags == 0);
+    namespace.renameEntry(request.threadId(), source, destination, /* overwrite= */ flags == 0);
     return Replies.encodeEmpty();
   }
 
