@@ -27,8 +27,21 @@ The price is that nothing may leave a root, because its later changes would not 
 Restores by earlier releases recorded no such gap. A model tester found that after one, the IDs exceeded 2^53 from the third snapshot on; by calculation they would overflow after about 5,000.
 The first snapshot now derives the gaps from the existing inodes (`FileIdGaps`).
 
+A restore also rolled back the count of reserved IDs, so `open(fileId)` of a discarded snapshot's file returned a file of the next snapshot. Ranges now start above 2^52 plus the restore's floor,
+which exceeds the previous floor by 2^40 or more. A snapshot whose IDs would reach 2^53 is refused (`SnapshotFileIdTest`).
+
 A mount first answered a rename out of a directory with snapshots with `EXDEV`. The same tester showed that `mv` of a log that was being written then lost synced bytes, in four of four runs:
 it copies, and deletes the original. The answer is now `EPERM` (`MountSnapshotsIT`).
+
+`shutil.move` copies and deletes after any error, and lost 2,000 to 2,700 synced bytes in three of three runs.
+
+| Option | Result |
+|---|---|
+| Refuse to delete any file that has a writer | Rejected: `rm` of an open log is normal, and a writer can close between the copy and the deletion |
+| Refuse every deletion after a refused rename | Rejected: moves of closed files would fail too |
+| The refused thread deletes a file only if it is closed and unchanged since that thread opened it | Chosen (`RefusedRenames`). It is a precondition of the commit, and covers the files of a moved directory. A deletion by another thread or process is not recognized. |
+
+Hadoop's `rename` returned false for every invalid argument, so `fs -mv` printed only "Input/output error". It now throws the cause, except for a move into the source (`SnapshotIT`).
 
 ## Open files
 

@@ -241,7 +241,16 @@ public class BaseChainFileSystem extends FileSystem {
       return true;
     } catch (ChainFsException e) {
       return switch (e.getCode()) {
-        case FILE_NOT_FOUND, FILE_ALREADY_EXISTS, NOT_A_DIRECTORY, INVALID_ARGUMENT -> false;
+        case FILE_NOT_FOUND, FILE_ALREADY_EXISTS, NOT_A_DIRECTORY -> false;
+        case INVALID_ARGUMENT -> {
+          // Hadoop's contract expects false for a move into the source. False would hide other
+          // causes.
+          String sourcePrefix = makeQualified(source).isRoot() ? "/" : toClientPath(source) + "/";
+          if (!toClientPath(destination).startsWith(sourcePrefix)) {
+            throw HadoopErrors.translateError(e);
+          }
+          yield false;
+        }
         default -> throw HadoopErrors.translateError(e);
       };
     }

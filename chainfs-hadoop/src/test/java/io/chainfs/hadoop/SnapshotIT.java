@@ -33,6 +33,21 @@ class SnapshotIT {
   }
 
   @Test
+  void renameOutOfADirectoryWithSnapshotsNamesTheCause() throws IOException {
+    try (FileSystem fileSystem = FileSystem.newInstance(SharedCluster.createConfiguration())) {
+      Path child = new Path("/refused-rename/root/child");
+      fileSystem.mkdirs(child);
+      fileSystem.createSnapshot(child.getParent(), "first");
+
+      assertThatThrownBy(() -> fileSystem.rename(child, new Path("/refused-rename/moved")))
+          .hasMessageContaining("out of a directory with snapshots");
+      assertThat(fileSystem.rename(child, new Path(child, "inner"))).isFalse();
+      assertThat(fileSystem.rename(new Path("/"), child)).isFalse();
+      fileSystem.deleteSnapshot(child.getParent(), "first");
+    }
+  }
+
+  @Test
   void webHdfsClientManagesSnapshots() throws Exception {
     try (PortReservations ports = new PortReservations()) {
       String address = "127.0.0.1:" + ports.reserveNonEphemeralPorts(1);
