@@ -62,3 +62,11 @@ Of those 249 tests, 188 passed in the first complete run, and one skipped itself
 
 A small Put cost 4.4 ms of CPU time: 0.7 in the gateway, 1.9 in the three metadata members and 1.8 in the storage nodes. It takes three log entries and a new chain, so the S3 layer is not its limit.
 Publishing with the close would save one entry. A small Get cost about 0.5 ms, half of it in the gateway, where SigV4 is a quarter of the Java samples; a cache of signing keys would remove part of that.
+
+## What an independent tester found
+
+| Symptom | Cause | Fix and test |
+|---|---|---|
+| `aws s3 sync --delete` from a snapshot deleted every live key | A listing stayed out of `.snapshot` by finding nothing, although Get reached it | The listing is refused: `snapshotIsReadableButNeitherListedNorWritable` |
+| Snapshots and mirrors had no content type or user metadata | The features were built at the same time, and neither passed the attributes on | A snapshot's reader gets them, and `sync` sets them with its origin tag: `snapshotsAndMirrorsKeepTheHeaders`. A mirror's ETag is opaque. |
+| Parts exceeded the quota of a directory that was newer than their upload | Only the ancestors at the start were charged | Each part moves the charge to the current ancestors: `partsCountTowardADirectoryThatIsNewerThanTheirUpload` |

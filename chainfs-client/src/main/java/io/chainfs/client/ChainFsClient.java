@@ -12,6 +12,7 @@ import io.chainfs.protocol.ChainFsException;
 import io.chainfs.protocol.NamespaceMethods;
 import io.chainfs.protocol.message.Empty;
 import io.chainfs.protocol.message.ErrorCode;
+import io.chainfs.protocol.message.ObjectAttributes;
 import io.chainfs.protocol.message.SetAttributesRequest;
 import io.chainfs.protocol.message.WatchRequest;
 import io.chainfs.transport.EventLoop;
@@ -605,7 +606,7 @@ public final class ChainFsClient implements Closeable {
     setAttributes(path, new FileAttributes(null, null, null, modificationTime, accessTime, null));
   }
 
-  /** Sets several attributes atomically. An origin tag needs feature level 5. */
+  /** Sets several attributes atomically. An origin tag and headers need feature level 5. */
   public void setAttributes(String path, FileAttributes attributes) throws IOException {
     PathArguments.checkEncoding(path);
     SetAttributesRequest.Builder request = SetAttributesRequest.newBuilder().setPath(path);
@@ -619,7 +620,12 @@ public final class ChainFsClient implements Closeable {
         .map(Instant::toEpochMilli)
         .ifPresent(request::setAccessTimeMillis);
     Optional.ofNullable(attributes.originTag()).ifPresent(request::setOriginTag);
-    if (request.hasOriginTag()) {
+    Map<String, String> headers = attributes.objectHeaders();
+    if (headers != null) {
+      ObjectAttributes.Builder object = request.getObjectBuilder();
+      headers.forEach((name, value) -> object.addHeadersBuilder().setName(name).setValue(value));
+    }
+    if (request.hasOriginTag() || request.hasObject()) {
       checkFeatureLevel(5);
     }
     LoopCalls.callCancelable(client, scope -> scope.setAttributes(request.build()));

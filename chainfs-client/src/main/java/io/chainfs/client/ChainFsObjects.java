@@ -11,7 +11,9 @@ import io.chainfs.protocol.message.ListDirectoryResponse;
 import io.chainfs.protocol.message.ListObjectsRequest;
 import java.io.IOException;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -29,6 +31,15 @@ public final class ChainFsObjects {
   /** Returns the metadata that belongs to {@link ChainFsInputStream#getLength}. */
   public static FileInfo getFile(ChainFsInputStream input) {
     return input.getFileInfo();
+  }
+
+  public static Map<String, String> getHeaders(ChainFsInputStream input) {
+    Map<String, String> headers = new TreeMap<>();
+    getFile(input)
+        .getObject()
+        .getHeadersList()
+        .forEach(header -> headers.put(header.getName(), header.getValue()));
+    return headers;
   }
 
   /** The sealed length of an open file in the result includes its flushed bytes. */

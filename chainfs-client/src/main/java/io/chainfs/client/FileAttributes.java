@@ -1,6 +1,7 @@
 package io.chainfs.client;
 
 import java.time.Instant;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -8,6 +9,7 @@ import org.jspecify.annotations.Nullable;
  * unchanged.
  *
  * @param originTag see {@link FileStatus#originTag}
+ * @param objectHeaders what the S3 endpoint sends with a file, by lowercase name
  */
 public record FileAttributes(
     @Nullable String owner,
@@ -15,4 +17,15 @@ public record FileAttributes(
     @Nullable Integer mode,
     @Nullable Instant modificationTime,
     @Nullable Instant accessTime,
-    @Nullable Long originTag) {}
+    @Nullable Long originTag,
+    @Nullable Map<String, String> objectHeaders) {
+  public FileAttributes(
+      @Nullable String owner,
+      @Nullable String group,
+      @Nullable Integer mode,
+      @Nullable Instant modificationTime,
+      @Nullable Instant accessTime,
+      @Nullable Long originTag) {
+    this(owner, group, mode, modificationTime, accessTime, originTag, null);
+  }
+}

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.chainfs.cli.client.RemotePath;
 import io.chainfs.cli.sync.SyncReport.Change;
 import io.chainfs.client.ChainFsInputStream;
+import io.chainfs.client.ChainFsObjects;
 import io.chainfs.client.ChainFsOutputStream;
 import io.chainfs.client.FileAttributes;
 import io.chainfs.client.FileStatus;
@@ -84,6 +85,9 @@ final class EntrySync {
   private final Job job;
   private final RemotePath sourcePath;
   private final RemotePath copyPath;
+
+  /** Known once the source is open. S3 changes them only by replacing the file. */
+  private @Nullable Map<String, String> objectHeaders;
 
   EntrySync(Context context, Job job) {
     this.context = context;
@@ -231,6 +235,7 @@ final class EntrySync {
   private void copyFile(FileStatus original, @Nullable FileStatus copy, @Nullable FileCopy log)
       throws IOException {
     ChainFsInputStream input = FileCopy.openVersion(sourcePath.client(), original);
+    objectHeaders = ChainFsObjects.getHeaders(input);
     boolean inputTransferred = false;
     try {
       long knownLength =
@@ -435,7 +440,8 @@ final class EntrySync {
               original.mode(),
               original.modificationTime(),
               original.accessTime(),
-              tag));
+              tag,
+              objectHeaders));
     }
     if (reportChange && !equal) {
       context.report().recordChange(Change.ATTRIBUTES, copyPath);

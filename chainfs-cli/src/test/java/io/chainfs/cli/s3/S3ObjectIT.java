@@ -388,13 +388,35 @@ class S3ObjectIT extends S3TestBase {
     assertThat(getText(saved)).isEqualTo("old");
     assertThat(getEtag(saved)).isNotEmpty();
     assertThat(listKeys()).containsExactly("directory/");
-    assertThat(
-            s3.listObjectsV2(request -> request.bucket(bucket).prefix("directory/.snapshot/"))
-                .keyCount())
-        .isZero();
+    assertError(
+        "AccessDenied",
+        () ->
+            s3.listObjectsV2(
+                request -> request.bucket(bucket).prefix("directory/.snapshot/first/")));
     assertError("AccessDenied", () -> putText(saved, "new"));
     assertError(
         "AccessDenied", () -> s3.deleteObject(request -> request.bucket(bucket).key(saved)));
+  }
+
+  @Test
+  void snapshotsAndMirrorsKeepTheHeaders() throws IOException {
+    s3.putObject(
+        request ->
+            request
+                .bucket(bucket)
+                .key("source/file")
+                .contentType("a/b")
+                .metadata(Map.of("schema", "7")),
+        RequestBody.fromString("text"));
+    CommandRunner runner = new CommandRunner(Map.of("CHAINFS_URI", CLUSTER.getUri().toString()));
+    runner.expectSuccess("snapshot", "create", getPath("source"), "first");
+    runner.expectSuccess("sync", "--snapshot", "first", getPath("source"), getPath("mirror"));
+
+    for (String name : List.of("source/.snapshot/first/file", "mirror/file")) {
+      assertThat(s3.headObject(request -> request.bucket(bucket).key(name)))
+          .extracting(response -> response.contentType(), response -> response.metadata())
+          .containsExactly("a/b", Map.of("schema", "7"));
+    }
   }
 
   @Test

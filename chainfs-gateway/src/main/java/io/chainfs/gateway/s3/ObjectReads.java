@@ -84,9 +84,7 @@ record ObjectReads(S3Call call, Semaphore largeBuffers) {
         .put("X-Content-Type-Options", "nosniff")
         .put(HttpHeader.ACCEPT_RANGES, "bytes")
         .put(HttpHeader.CONTENT_LENGTH, range.length());
-    file.getObject()
-        .getHeadersList()
-        .forEach(header -> headers.put(header.getName(), header.getValue()));
+    StoredHeaders.sendHeaders(exchange, file.getObject());
     for (String name : StoredHeaders.CONTENT_HEADERS) {
       exchange
           .findParameter("response-" + name)

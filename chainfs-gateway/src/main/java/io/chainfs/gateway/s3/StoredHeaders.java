@@ -50,8 +50,18 @@ final class StoredHeaders {
     return headers;
   }
 
+  /** Another client can store any name, such as Content-Length, which must not reach a response. */
+  static void sendHeaders(S3Exchange exchange, ObjectAttributes attributes) {
+    attributes.getHeadersList().stream()
+        .filter(
+            header ->
+                header.getName().startsWith(METADATA_PREFIX)
+                    || CONTENT_HEADERS.contains(header.getName()))
+        .forEach(header -> exchange.putHeader(header.getName(), header.getValue()));
+  }
+
   static void sendChecksum(S3Exchange exchange, ObjectAttributes attributes) {
-    if (attributes.hasChecksum()) {
+    if (ChecksumAlgorithm.findByHeader(attributes.getChecksum().getName()).isPresent()) {
       exchange.putHeader(attributes.getChecksum().getName(), attributes.getChecksum().getValue());
       exchange.putHeader("x-amz-checksum-type", getChecksumType(attributes));
     }

@@ -205,6 +205,23 @@ class ObjectTest {
   }
 
   @Test
+  void partsCountTowardADirectoryThatIsNewerThanTheirUpload() throws ChainFsException {
+    long uploadId = startUpload("team/file");
+    putPart("team/file", uploadId, 1, 30);
+    fixture.applyCommand(Commands.createDirectories(BUCKET + "/team"));
+    fixture.applyCommand(Commands.setQuota(BUCKET + "/team", 70, 100));
+    ChangeObjectRequest.Builder excess =
+        stageFile(Change.PUT_PART, "team/file", 50).setUploadId(uploadId).setPartNumber(2);
+    fixture.assertRefused(wrapChange(excess), ErrorCode.QUOTA_EXCEEDED);
+    fixture.applyCommand(
+        Command.newBuilder().setDiscard(DiscardRequest.newBuilder().setHandle(excess.getHandle())));
+    putPart("team/file", uploadId, 2, 30);
+
+    assertThat(fixture.getUsage(BUCKET + "/team").getReservedBytes()).isEqualTo(60);
+    assertThat(fixture.getUsage(BUCKET).getReservedBytes()).isEqualTo(60);
+  }
+
+  @Test
   void otherUsersSeeNoUploadAndNoDigest() throws ChainFsException {
     long uploadId = startUpload("file");
     tryPut("secret");

@@ -377,6 +377,13 @@ public final class NamespaceCommands {
     if (request.hasOriginTag() && tables.counters.getFeatureLevel().recordsOriginTags()) {
       inode.setOriginTag(request.getOriginTag());
     }
+    if (request.hasObject()
+        && tables.counters.getFeatureLevel().recordsOriginTags()
+        && !entry.isDirectory()
+        && (inode.hasObject() || request.getObject().getHeadersCount() > 0)) {
+      ObjectCommands.checkSize(request.getObject());
+      inode.getObjectBuilder().clearHeaders().addAllHeaders(request.getObject().getHeadersList());
+    }
     Permissions.checkSetAttributes(caller, entry.inode(), request, resolved.path());
     // An earlier modification time makes retention delete the file.
     if (tables.counters.getFeatureLevel().protectsFilesFromRetention()

@@ -48,10 +48,7 @@ final class ObjectCommands {
 
   FileInfo changeObject(Caller caller, ChangeObjectRequest request, long timeMillis)
       throws ChainFsException {
-    Arguments.checkLimit(
-        "attribute size in bytes",
-        request.getAttributes().getSerializedSize(),
-        MAX_ATTRIBUTE_BYTES);
+    checkSize(request.getAttributes());
     ObjectPath object = ObjectPath.resolve(namespace, caller, request.getName());
     checkCondition(caller, object, request);
     Inode inode =
@@ -75,6 +72,11 @@ final class ObjectCommands {
                   ErrorCode.INVALID_ARGUMENT, "unknown change=" + request.getChangeValue());
         };
     return describeInode(inode);
+  }
+
+  static void checkSize(ObjectAttributes attributes) throws ChainFsException {
+    Arguments.checkLimit(
+        "attribute size in bytes", attributes.getSerializedSize(), MAX_ATTRIBUTE_BYTES);
   }
 
   /** Omits the headers, because the retry cache stores the result. */

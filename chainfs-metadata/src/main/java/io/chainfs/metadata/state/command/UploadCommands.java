@@ -98,13 +98,16 @@ final class UploadCommands {
     long addedBytes =
         staged.inode().getSealedLength() - (replaced == null ? 0 : replaced.getSealedLength());
     int addedCount = replaced == null ? 1 : 0;
-    tables.quotas.checkGrowth(
+    UsageRecord parts = tables.usage.getUsageBelow(directory.getFileId());
+    checkQuotas(
+        upload,
         object.resolved(),
-        List.of(),
-        addedBytes,
-        addedCount,
+        parts.getSealedLength() + addedBytes,
+        1 + parts.getFileCount() + addedCount,
         tables.leases.getTree().getUsage(file.getFileId()).reservedBytes());
 
+    // An ancestor of the key may have been created or replaced since the upload started.
+    upload = tables.uploads.moveCharge(upload, listAncestorIds(object.resolved()));
     if (replaced != null) {
       namespace.unlinkChild(
           directory, new DirectoryEntry(directory.getFileId(), name, replaced), timeMillis);
@@ -130,7 +133,12 @@ final class UploadCommands {
     commands.checkReplacement(caller, resolved, /* overwrite= */ true);
     Inode replaced = resolved.exists() ? resolved.getLastEntry().inode() : null;
     long length = parts.stream().mapToLong(part -> part.inode().getSealedLength()).sum();
-    checkQuotas(upload, resolved, length - (replaced == null ? 0 : replaced.getSealedLength()));
+    checkQuotas(
+        upload,
+        resolved,
+        length - (replaced == null ? 0 : replaced.getSealedLength()),
+        NamespaceCommands.countMissingEntries(resolved),
+        0);
 
     tables.uploads.removeUpload(upload);
     DirectoryEntry directory = getDirectory(upload);
@@ -206,7 +214,12 @@ final class UploadCommands {
   }
 
   /** The ancestors that the upload already counts toward get its bytes and entries back. */
-  private void checkQuotas(UploadRecord upload, ResolvedPath resolved, long addedBytes)
+  private void checkQuotas(
+      UploadRecord upload,
+      ResolvedPath resolved,
+      long addedBytes,
+      long addedEntries,
+      long releasedBytes)
       throws ChainFsException {
     UsageRecord parts = tables.usage.getUsageBelow(upload.getInfo().getUploadId());
     for (long directoryId : listAncestorIds(resolved)) {
@@ -215,9 +228,8 @@ final class UploadCommands {
           directoryId,
           resolved.path(),
           addedBytes - (charged ? parts.getSealedLength() : 0),
-          NamespaceCommands.countMissingEntries(resolved)
-              - (charged ? 1 + parts.getFileCount() : 0),
-          0);
+          addedEntries - (charged ? 1 + parts.getFileCount() : 0),
+          releasedBytes);
     }
   }
 
@@ -241,6 +253,7 @@ final class UploadCommands {
   private static List<Long> listAncestorIds(ResolvedPath resolved) {
     return resolved.entries().stream()
         .limit(resolved.path().getDepth())
+        .filter(DirectoryEntry::isDirectory)
         .map(DirectoryEntry::getFileId)
         .toList();
   }

@@ -94,7 +94,11 @@ public final class Permissions {
       return;
     }
     if (!actsAsOwner(caller, inode)) {
-      if (request.hasMode() || request.hasOwner() || request.hasGroup() || request.hasOriginTag()) {
+      if (request.hasMode()
+          || request.hasOwner()
+          || request.hasGroup()
+          || request.hasOriginTag()
+          || request.hasObject()) {
         throw createDenial(caller, path, "is not the owner");
       }
       checkAccess(caller, inode, WRITE, path);

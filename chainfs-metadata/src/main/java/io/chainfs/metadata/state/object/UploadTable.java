@@ -43,6 +43,20 @@ public record UploadTable(RecordStore records, UsageTable usage, Counters counte
     listIndexKeys(upload).forEach(records::delete);
   }
 
+  /** Makes the upload count toward the quotas of {@code directoryIds}, and returns its record. */
+  public UploadRecord moveCharge(UploadRecord upload, List<Long> directoryIds) {
+    if (upload.getQuotaDirectoryIdsList().equals(directoryIds)) {
+      return upload;
+    }
+    UploadRecord moved =
+        upload.toBuilder().clearQuotaDirectoryIds().addAllQuotaDirectoryIds(directoryIds).build();
+    removeUpload(upload);
+    addUpload(moved);
+    UsageRecord parts = usage.getUsageBelow(upload.getInfo().getUploadId());
+    chargeQuotas(moved, parts.getSealedLength(), parts.getFileCount());
+    return moved;
+  }
+
   public void chargeQuotas(UploadRecord upload, long byteCount, long entryCount) {
     for (long directoryId : upload.getQuotaDirectoryIdsList()) {
       UsageRecord record = records.get(Table.USAGE, Table.USAGE.createKey(directoryId));

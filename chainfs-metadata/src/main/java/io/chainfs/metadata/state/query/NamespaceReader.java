@@ -175,11 +175,11 @@ public final class NamespaceReader {
     int pageSize = getPageSize(request.getLimit());
     List<FileBlockIndex.Extent> extents =
         snapshots.listExtents(saved, request.getOffset(), pageSize + 1);
+    FileInfo info =
+        SnapshotReader.createFileInfo(tables, saved.snapshot(), resolved.path().toString(), file);
     return createBlockPage(
         LocateBlocksResponse.newBuilder()
-            .setFile(
-                SnapshotReader.createFileInfo(
-                    tables, saved.snapshot(), resolved.path().toString(), file))
+            .setFile(file.hasObject() ? info.toBuilder().setObject(file.getObject()).build() : info)
             .setHasMore(extents.size() > pageSize),
         extents.stream()
             .limit(pageSize)

@@ -10,6 +10,8 @@ import io.chainfs.metadata.state.object.KeyOrderScan;
 import io.chainfs.metadata.state.object.ObjectPath;
 import io.chainfs.protocol.ChainFsException;
 import io.chainfs.protocol.ObjectKeys;
+import io.chainfs.protocol.SnapshotMethods;
+import io.chainfs.protocol.message.ErrorCode;
 import io.chainfs.protocol.message.FileInfo;
 import io.chainfs.protocol.message.ListDirectoryResponse;
 import io.chainfs.protocol.message.ListObjectsRequest;
@@ -43,6 +45,13 @@ final class ObjectListing {
     for (int start = 0; start < directoryKey.length(); ) {
       int end = directoryKey.indexOf('/', start);
       Permissions.checkAccess(caller, directory, Permissions.EXECUTE, getPath(directoryKey));
+      // An empty page would make a client that restores from a snapshot delete the live keys.
+      if (directoryKey.substring(start, end).equals(SnapshotMethods.DIRECTORY_NAME)
+          && tables.snapshots.findRoot(directory.getFileId()) != null) {
+        throw new ChainFsException(
+            ErrorCode.PERMISSION_DENIED,
+            "S3 cannot list snapshots; use 'chainfs sync --snapshot': " + getPath(directoryKey));
+      }
       directory =
           tables.namespace.findChild(directory.getFileId(), directoryKey.substring(start, end));
       if (directory == null || !directory.getDirectory()) {
