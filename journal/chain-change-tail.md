@@ -75,6 +75,7 @@ Real processes in the light shape. The second fault of the first two rows comes 
 |---|---|
 | A silence of 1.5 instead of 4 times the peers' response time | On 48 machines, 25 ms better in one pair of runs and worse in the next. Dropped. |
 | Standbys that copy at up to 32 MiB/s each, and 64 per node | On one shared disk, the fourth freeze above took 2,884 ms in its one run. |
+| Keep a slow standby for 30 s unless the member is 50 ms slow, replace a silent one sooner, and copy at up to 32 MiB/s per node | [A patch](programs/keep-ready-standbys.patch) that passes the scenarios. Its gain is **unmeasured** and no seeds ran, so it is not applied. |
 | The allocation's entry beside the open, under a reserved stamp | Not built. It would save up to 6 to 9 ms. Two leaders could name different members for one stamp, so the writer must compare the logged pipeline before it commits. The model does not cover that. |
 | A flush that returns before the commit | Not built. It would save 7 ms, but every reader and recovery would need an answer from both pipelines. |
 | The leader's acknowledgment file beside the followers' syncs | Not built. It would save 0.7 ms per entry, and Ratis has no callback after its own sync. |
@@ -82,6 +83,7 @@ Real processes in the light shape. The second fault of the first two rows comes 
 | An unpaced copy to the standby during the 500 ms of silence | Not built |
 
 **The remaining tail is a failure without a ready standby.** With faults 7 s apart on 48 machines, 5 of 12 stalled some chains for 1.0 to 1.7 s.
+A link with 50 ms of delay kept flushes at about 250 ms for all 8 s of one run; that was not diagnosed.
 Those machines also had 92 to 193 unplanned changes per minute without a fault, against 3 in an earlier run. One log shows all chains of a node leaving together, as after a pause of its machine. The cause of the difference was not isolated.
 
 ## Tests
@@ -91,7 +93,7 @@ Two others required that a pause of 450 ms changes no small block's chain. No wr
 They keep their old limits in `BriefPauseScenarioTest`, with an ack timeout of 600 ms. The limit of four changes for ten pauses is not restored, because the other six flushes would wait for the whole pause.
 
 Two tests that forbade a copy of 300 KB or 1 MiB contradicted the 80 ms too. A model review found their first twins weaker, so `briefPauseOfAMemberCopiesNoLargeBlock` again has a real writer and default settings, with 16 MiB among many chains.
-That last version was not reviewed.
+The same review accepted that version.
 
 ## A recovery that waited for an operator
 
