@@ -11,7 +11,7 @@ journal/programs/profile-logs DISTRIBUTION DIRECTORY --writers 2000 --warmup 15s
 ## Where the time goes
 
 The disk of that 32-core virtual machine has two states. It usually slowed down after a run had written about 9 GB, and stayed slow for 3 to over 15 s. It also did so for 0.4.0 and without standbys.
-The cause is outside the guest. Each row has intervals of 3 s from **one run** of 9a6d3f5d, which either assigned standbys or did not.
+The mechanism is outside the guest, but [the rate of writes triggers it](#standbys-cause-the-slow-phase). Each row has intervals of 3 s from **one run** of 9a6d3f5d, which either assigned standbys or did not.
 
 | Disk, standbys | Device; journals; standbys, MB/s | Journal write, ms | 1,000 flushes/s | Cores: nodes' loops; compilers; driver; idle |
 |---|---|---|---|---|
@@ -88,9 +88,21 @@ Three earlier runs with the pacer, on another machine and without 0.4.0, made 74
 
 A failure that met the fast disk and mostly ready standbys cost 0.4 to 0.9 s. The median chain change then took 200 to 440 ms, of which the leader's two calls took about half. A profile of the leader was flat.
 
+### Standbys cause the slow phase
+
+Three alternating runs of 0e87678b's code with `--writers 2000 --warmup 18s --duration 15s`, no streams and no faults. A trial switch disabled standbys. The first pair had up to 3 cores of steal time.
+
+| | Device at first, MB/s | Slow phase | 1,000 flushes/s | p50, ms | p99, ms |
+|---|---|---|---|---|---|
+| Without standbys | 390 to 430 | None, in over 13 GB | 173, 200, 222 | 18, 15, 13 | 63, 65, 56 |
+| With | 510 to 650 | In each run, from 17 s, for 7 to 12 s | 84, 142, 146 | 37, 22, 22 | 391, 78, 84 |
+
+**That the slow phases come at random was a wrong guess.** This disk seems to sustain about 430 MB/s, and to penalize a longer excess, whether standbys or streams cause it.
+The queuing delay shows that limit 17 s late. The pacer then yields, but catches up at 400 to 560 MB/s as soon as the disk is fast again. Standbys therefore cost 29 to 52% of the flush rate, against a target of 5%.
+
 Open:
 
-- Whether the standbys' earlier bytes lengthen the slow phases. One run without standbys was also slow for its last 12 s, and these runs are too few to tell.
+- A pacer that remembers, for minutes, the rate that led to a congestion would pay for only the first one. Its standbys would then lag, and failures would cost what they cost in 0.4.0. It was not built.
 - The blocked writers' second flush doubles a stall. Serving the oldest bytes first would save about a quarter by calculation, but heads do not know the age of a backlog.
 - Standbys follow the rings, so after a kill the busiest node had 588 to 669 streams, against a mean of 545.
 - The nodes' compilers take 6 to 9 cores for the first 15 s, and 3 to 7 after the first failure.
