@@ -225,6 +225,18 @@ They were measured only together.
 
 **This is a trade: the tail halves, and so do the streams.** The tail is the customer's first figure, so it decides.
 
+### Tests that changed with it
+
+The author of the change edited these, and no one else has checked them as twins.
+
+| Test | Edit | Reason |
+|---|---|---|
+| `eachProcessOnACrowdedSlowDeviceKeepsItsMinimum` | **Loosened:** 1.9 to 3% per process, from 2.5 to 5% | It failed with 2.1%. The product's minimum really is lower: one task per 250 ms |
+| `slotOnAnotherClockDelaysOnlyTheNextOneAndByABoundedTime` | **Loosened:** 250 ms, from 100 | It asserts that bound. The longer wait was not measured by itself |
+| `backgroundWorkTakesAsMuchAsKeepsTheLogAtItsTarget` | A task slows a write to 1,583 µs, from 3,000 | The target fell from 1,450 to 1,200 µs. This keeps the equilibrium inside the unchanged range |
+| `processesOnOneDeviceTakeTheSameShareTogetherAndRarelyOverlap` | A task adds 380 µs, from 1,000 | The same |
+| `cachedReadsKeepTheirWeightOnASlowDevice` | Renamed, and the slow phase starts 1 s before the measurement | Cached reads now fall to their quarter instead of always having it. The range is unchanged |
+
 ### Separate runs
 
 [run-logs-beside-streams](programs/run-logs-beside-streams) alternates `bench wal` between a cluster with the change and one without, for 15 s each. That machine had steal time in four of the runs.
