@@ -62,12 +62,16 @@ These have no timing of their own:
 
 Real processes in the light shape. The second fault of the first two rows comes 100 ms after the leader's. The runs did not alternate.
 
-| Highest latency, ms | 9a6d3f5d | After |
-|---|---|---|
-| The leader and a node are killed | 322 | Not repeated |
-| Both freeze | 1,212 | 754, 721, 799 |
-| Three of 12 nodes freeze, with 128 MiB blocks | 1,049 | 758 |
-| A fourth freezes 4 s later | 1,057 | See below |
+| Highest latency, ms | 9a6d3f5d | Builds with the shorter detection, quiet host | 0e03c7d7, busy host |
+|---|---|---|---|
+| The leader and a node are killed | 322 | | 483 |
+| Both freeze | 1,212 | 754, 721, 799 | |
+| Three of 12 nodes freeze, with 128 MiB blocks | 1,049 | 758 | 3,097, 3,801 |
+| A fourth freezes 4 s later | 1,057 | 2,884 | 999, 2,900 |
+| One kill; one freeze | 176; 52 | 55, 66, 56; 38, 43, 56 | 56, 358, 1,090; 96, 167, 109 |
+
+Except for the 754, the middle column has standbys that copy at up to 32 MiB/s, which main does not. The last column had up to 9 cores of steal time, but only 0.3 while the 3,097 was measured.
+Its stalls above 1 s were copies. **Main may have its standbys ready later after a prefill than 9a6d3f5d,** because they now yield to the disk. The noise leaves that open, and main was not measured on a quiet host.
 
 ## What failed, or was not built
 
