@@ -53,3 +53,63 @@ So of a typical flush's 9.4 ms, about 8 are on the network, under 1 on disk and 
 - **The tail holds from 48 to 400 machines.** Without streams and faults, the median driver's p50, p99 and p99.9 were 18, 71 and 135 ms, against 18, 83 and 125 in the first run on 48, of an earlier build.
 - **A chain change takes four to ten times its limit,** mostly before the leader grants it. That is where the headroom is.
 - The leader excluded 74 nodes in 40 s and stayed near its limit of 80. They were slower machines, with a median steal time of 26% against 7%.
+
+## Faults on 48 machines
+
+240 writers on four drivers, 12 racks, and blocks of 128 MiB that were filled uniformly. Faults came 12 s apart, so a later one could meet standbys that were not yet ready.
+From outside the plan came a power loss at 189 s and, for 8 s each from 201, 213, 225 and 237 s, a disk of 100 operations/s, a delay of 50 ms, 10% packet loss and a cut of one node's outbound traffic.
+Two streams ran from 258 s on. The first run of each system used other machines and the plan of 301fd9b6, which has the same faults.
+
+The order was 9a6d3f5d, BookKeeper, 0.4.0; then 0.4.0, BookKeeper, f93f3af7, 0.4.0, BookKeeper, 8bc5f36a twice. So the current code's three runs are of two builds, and alternated only in part.
+An asterisk marks a node that held at most four streams, because it had been excluded as slow; that was not recorded for the faults from outside.
+
+| Highest latency, ms | Before: 9a6d3f5d | Now: f93f3af7, 8bc5f36a, 8bc5f36a | 0.4.0 | BookKeeper |
+|---|---|---|---|---|
+| The median second of the window | 295 | 124, 132, 123 | 147, 107, 102 | 426, 218, 283 |
+| Kill | 362* | 144*, 252, 856 | 150*, 2,023, 2,933 | 336, 406, 389 |
+| Freeze | 1,753 | 774*, 545, 713 | 135*, 3,490, 3,293 | 5,767, 6,128, 5,865 |
+| Power loss | 3,310 | 700, 1,524, 1,556 | 877, 3,228, 741 | 524, 489, 545 |
+| Slow disk | 2,900 | 253, 301, 297 | 188, 311, 244 | 610, 524, 508 |
+| Slow link | 4,588 | 287, 307, 182 | 481, 326, 285 | 243, 272, 283 |
+| Lossy link | 1,999 | 136, 117, 127 | 795, 758, 872 | 942, 918, 1,729 |
+| One-way cut | 253 | 301, 270, 231 | 3,064, 3,260, 4,653 | 5,931, 5,997, 6,029 |
+| Rack of four frozen | 2,163 | 1,573, 852, 1,171 | 4,178, 2,818, 5,702 | 17,433, 12,059, 11,862 |
+| Kill beside streams | 1,786 | 260, 154*, 220* | 3,768, 196*, 4,653 | Hidden by the rack, 106, 198 |
+| Freeze beside streams | 1,057 | 279, 643, 983 | 1,810, 2,146, 1,860 | 5,997, 6,062, 6,029 |
+| **p99.9 of the whole window,** slowest driver | 2,671 | **184, 207, 180** | 2,474, 2,114, 3,228 | 11,340, 9,110, 9,044 |
+| Streams, MB/s | 29 | 61, **12, 31** | 49, 70, 87 | |
+
+ChainFS had no error, and verified 17.8 GB in each run. One driver of BookKeeper's third run could not read a ledger back, while a rack and two bookies were down.
+
+| 40 s without faults or streams, slowest driver | 9a6d3f5d | Now | 0.4.0 | BookKeeper |
+|---|---|---|---|---|
+| p50, ms | 24 | 15, 28, 12 | 16, 22, 14 | 42, 22, 21 |
+| p99, ms | 86 | 75, 114, 42 | 59, 84, 67 | 153, 98, 100 |
+| p99.9, ms | 144 | 144, 167, 86 | 133, 129, 158 | 250, 196, 175 |
+| 1,000 flushes/s, all drivers | 21 | 27, 23, 31 | 26, 23, 28 | 14, 19, 21 |
+| Planned moves, warm-up included | 132 | 195, 318, 197 | 121, 161, 117 | |
+| Other chain changes | 3 | **114, 111, 185** | 0, 1, 2 | |
+| Median steal time of storage machines, % | 11 | 7, 8, 4 | 7, 8, 6 | 13, 7, 6 |
+
+### What the runs showed
+
+- **The first run's worst stalls were self-inflicted.** Moves off nodes that were 5 ms slower copied whole blocks on the ack path, for up to 4.5 s: 100 of 572 changes promoted no standby. One host hides this, because a copy over loopback is ten times as fast.
+  A planned move now waits for a ready standby ([chain-change-tail.md](chain-change-tail.md)).
+- **A lossy node was never excluded.** [Its delay is now a median](slow-node-detection.md#packet-loss), and that fault no longer stands out from the noise. Other changes landed between these runs, so the gain is not isolated.
+- **Early suspicion does move healthy nodes,** over 100 times a minute, since the required silence follows the cost of the copy. The tail without faults is within the range of 0.4.0's.
+- **The streams may have become slower** between f93f3af7 and 8bc5f36a, which holds the logs' write time closer to its baseline. The cause is not confirmed.
+
+### Comparisons that decided nothing
+
+- The shortest against the median round trip as a node's delay, three alternating runs without faults: the slowest driver's p99 was 44, 56 and 101 ms against 51, 46 and 48, with 5, 7 and 4 exclusions against 4, 3 and 9.
+- Question 3 is open. The three runs without exclusions did not start, because the program passed that setting to the storage nodes too.
+- A required silence of 1.5 instead of 4 times the peers' probe time, in two pairs of runs with eight freezes each. The median chain had changed after 121 to 529 and 141 to 193 ms, against 126 to 762 and 123 to 184. The first pair suggested a gain
+  of 25 ms, and the second a loss of as much. It was dropped. Two drivers of one such run were stopped before they had verified their files.
+
+## What stands in the way
+
+**Missing standbys are the tail.** After a kill or a freeze, the median chain has changed in 90 to 220 ms, but in about a third of the faults some chain has no ready standby, and waits 0.5 to 1.7 s for a silence and a copy.
+About 750 changes in 120 s, half of them optional, each use a standby, and the next one needs seconds to copy. [keep-ready-standbys.patch](programs/keep-ready-standbys.patch) addresses that and is unmeasured.
+Two standbys, so that a successor is ready before its predecessor goes, were not built.
+
+The target of 120 ms on separate machines is **missed**, and these machines cannot show it: their ordinary second has a flush of 120 ms. Half of BookKeeper's p99.9 without faults is missed too.
