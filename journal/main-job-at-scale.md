@@ -108,7 +108,7 @@ ChainFS had no error, and verified 17.8 GB in each run. One driver of BookKeeper
 
 ## What stands in the way
 
-**Missing standbys are the tail.** After a kill or a freeze, the median chain has changed in 90 to 220 ms, but in about a third of the faults some chain has no ready standby, and waits 0.5 to 1.7 s for a silence and a copy.
+**Missing standbys are the tail.** After a kill or a freeze, the median chain has usually changed in 90 to 220 ms. But in a third of the 46 faults of the last comparison, and in most of the table's, some chain apparently had no ready standby, and waited 0.5 to 1.7 s for a silence and a copy.
 About 750 changes in 120 s, half of them optional, each use a standby, and the next one needs seconds to copy. [keep-ready-standbys.patch](programs/keep-ready-standbys.patch) addresses that and is unmeasured.
 Two standbys, so that a successor is ready before its predecessor goes, were not built.
 
