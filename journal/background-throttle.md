@@ -251,6 +251,17 @@ The author of the change edited these, and no one else has checked them as twins
 Only the first round compares like with like. The last run with the new control directly followed the steal time, and probably began with a baseline and a share from it.
 The repair was not timed, and its p99 includes the kill.
 
+The series was repeated once, on a machine with at most 0.6 cores of steal time:
+
+| | p99; p99.9, ms | Written; read, MB/s | Device writes, MB/s |
+|---|---|---|---|
+| Logs alone | 6.2, 5.6, 4.3; 10, 11, 7 | | 79, 84, 90 |
+| Old control | 17.3, 18.6, 16.3; 51, 41, 24 | 76, 77, 95; 1,977, 2,196, 2,211 | 276, 292, 352 |
+| **New control** | 6.4, 5.7, 4.8; 10, 8, 7 | 39, 33, 24; 564, 557, 504 | 190, 178, 160 |
+
+The p99 is within 1.12 times its value alone, but streams get only about a third of what the logs leave of 350 MB/s. Each run alone had a colder driver, which flatters that ratio.
+No written file was finished, so these runs of the new control had no deletions. The first had two chain changes, of unknown cause. A margin between 0.2 and 0.4 is the next thing to try.
+
 ### What did not help
 
 The hope was a cheaper byte, so that both targets could be met with room to spare. Writes ran at a fixed 300 MB/s, and phases in which the disk was slow are left out.
