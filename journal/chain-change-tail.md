@@ -103,3 +103,8 @@ The same review accepted that version.
 
 Seed 15 at 8d6a86c3 never closed a file. One member was declared lost, one had 206 bytes with a damaged chunk, and the third had 74 and had rebooted.
 That equals the evidence of a lost flush, so the wait was right. But the pending reason named no remedy, and the simulated operator knew none. It now follows the command that the reason names.
+
+## The landed code on a quiet host
+
+Three runs of 882e7b70 alternated with 0.4.0 in the light shape. Kills cost 56, 49 and 264 ms, and freezes 47, 38 and 43. The 264 ms were a copy of 227 ms, so a standby was not ready 27 s after the prefill.
+The six kills before standbys were paced by the journal's delay cost at most 96 ms, so this may be a regression.

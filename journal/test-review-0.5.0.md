@@ -143,3 +143,11 @@ Two planted bugs still have no twin, because a rebuild has no offset and no new 
 | `Liveness.awaitReadyStandby` | A new check. Its wait precedes `verifyFiles`, so repairs get that much more time. New triggers and clients changed every seed's schedule. |
 | `ThreeCopies`, `PromisesIT`, `RestoredWriterIT`, `MountPointScenarioTest`, `verifyReplicas`, the three former expected failures | Stricter |
 | `ContinuedFileScenarioTest`, `UndoneRestoreScenarioTest`, the Python twins, `PreconditionTest`, `AttributeCommandIT`, the classes that lost their parameter, the other fixtures | As strict, by reading |
+
+## Later changes that are looser
+
+A model tester read the changed tests up to 882e7b70. These are looser than before, and not restored:
+
+- The throttle's least share is 1.9% instead of 2.5%, a wait is bounded by 250 ms instead of 100, and two cases inject less delay ([background-throttle.md](background-throttle.md)).
+- A mount's private mappings, executables, `transferTo` and Parquet's memory map are tested only with `--allow-page-cache`, and the `sendfile` tests accept a refusal ([mount.md](mount.md)).
+- `drainingMemberLeavesWithoutACopyOfTheBlock` allows a copy of the flushes during the move. The tester accepted this one.
