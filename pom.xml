@@ -559,7 +559,7 @@
         <module>chainfs-bench/peers</module>
       </modules>
     </profile>
-    <!-- Outside programs on the client and the connectors. See docs/building.md. -->
+    <!-- Outside programs on the client and the connectors. See docs/internals/building.md. -->
     <profile>
       <id>applications</id>
       <modules>

@@ -145,7 +145,7 @@
   </build>
 
   <profiles>
-    <!-- Tests the gateway with curl and Python. See docs/gateway.md. -->
+    <!-- Tests the gateway with curl and Python. See docs/use/gateway.md. -->
     <profile>
       <id>gateway-clients</id>
       <properties>
@@ -164,7 +164,7 @@
         </plugins>
       </build>
     </profile>
-    <!-- Tests the S3 endpoint with outside clients. See docs/building.md. -->
+    <!-- Tests the S3 endpoint with outside clients. See docs/internals/building.md. -->
     <profile>
       <id>s3-clients</id>
       <build>

@@ -208,7 +208,7 @@
   </build>
 
   <profiles>
-    <!-- Runs the contract tests over S3A, whose SDK has 700 MB. See docs/building.md. -->
+    <!-- Runs the contract tests over S3A, whose SDK has 700 MB. See docs/internals/building.md. -->
     <profile>
       <id>s3-clients</id>
       <dependencies>

@@ -75,7 +75,7 @@ deletion may remove the file before its journal record is durable, which would e
 ## Measurements before e5083e0
 
 Real processes on a 32-core, 125 GiB virtual machine with one disk and Java 17, with the launcher's
-[settings for large clusters](../docs/cli.md#local-clusters). Each column is one run with 2,000 writers.
+[settings for large clusters](../docs/use/cli.md#local-clusters). Each column is one run with 2,000 writers.
 
 ```sh
 chainfs-bench/measure-large-cluster results 1000 --writers 2000 --interval 1s --roll-interval 0s

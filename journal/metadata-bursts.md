@@ -81,7 +81,7 @@ on the same cluster. Most of the excess is therefore in the driver's JVM.
 
 ## What remains
 
-[sizing.md](../docs/sizing.md#2000-clients) has the runs on separate machines, where the goals are missed. The leader's serving loop is busy for under 300 ms in the
+[sizing.md](../docs/operate/sizing.md#2000-clients) has the runs on separate machines, where the goals are missed. The leader's serving loop is busy for under 300 ms in the
 second of a burst there. The reader shares its JVM and its tunnel with the 2,000 writers, and their shares of its latency were not separated.
 Small reads without a burst were slower than on 0.2.0 in all three pairs, by 13 to 30%, with a mostly idle leader. The cause was not found.
 

@@ -52,7 +52,7 @@ Of those 249 tests, 188 passed in the first complete run, and one skipped itself
 
 ## Speed
 
-[The manual](../docs/s3.md#performance) has the figures, all from four shared cores of a busy host. Nothing was tuned.
+[The manual](../docs/use/s3.md#performance) has the figures, all from four shared cores of a busy host. Nothing was tuned.
 
 | Target | Result |
 |---|---|

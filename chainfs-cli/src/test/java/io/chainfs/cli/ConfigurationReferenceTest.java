@@ -22,7 +22,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 
 /** Keeps the documentation and the example files consistent with the declared settings. */
 class ConfigurationReferenceTest {
-  private static final Path REFERENCE_FILE = Path.of("../docs/configuration.md");
+  private static final Path REFERENCE_FILE = Path.of("../docs/operate/configuration.md");
   private static final String MARKER = "<!-- ConfigurationReferenceTest generates the rest. -->\n";
 
   @Test

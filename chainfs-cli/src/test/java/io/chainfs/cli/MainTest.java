@@ -41,7 +41,7 @@ class MainTest {
     assertThat(runCommand(name + " --help")).isZero();
 
     assertThat(output.toString()).contains("Usage: chainfs " + name);
-    assertThat(Files.readString(Path.of("../docs/cli.md")))
+    assertThat(Files.readString(Path.of("../docs/use/cli.md")))
         .contains("`" + name.replaceFirst("^(bench|chaos) .*", "$1"));
   }
 

@@ -2,7 +2,7 @@ package io.chainfs.protocol;
 
 import java.util.OptionalInt;
 
-/** The versions that a release supports, with both ends included. See docs/upgrade.md. */
+/** The versions that a release supports, with both ends included. See docs/operate/upgrade.md. */
 public record VersionRange(int min, int max) {
   /**
    * Each release from 0.5.0 on raises the maximum, so that HELLO identifies a client's release: 2

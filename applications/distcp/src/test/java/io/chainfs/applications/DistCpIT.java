@@ -28,7 +28,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInfo;
 
-/** Runs the commands of docs/migration.md against a NameNode and a DataNode in this JVM. */
+/** Runs the commands of docs/use/hdfs.md against a NameNode and a DataNode in this JVM. */
 class DistCpIT {
   private static final String CHECKSUM_MODE_KEY = "dfs.checksum.combine.mode";
   private static final int BLOCK_BYTES = 1 << 20;

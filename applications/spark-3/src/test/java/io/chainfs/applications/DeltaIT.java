@@ -38,7 +38,7 @@ class DeltaIT {
             .config("spark.databricks.delta.snapshotPartitions", 2)
             .config("spark.databricks.delta.retentionDurationCheck.enabled", false)
             .config("spark.sql.warehouse.dir", "target/warehouse")
-            // The settings of docs/hadoop.md.
+            // The settings of docs/use/hadoop.md.
             .config("spark.hadoop.fs.AbstractFileSystem.chainfs.impl", "io.chainfs.hadoop.ChainFs")
             .config("spark.sql.extensions", "io.delta.sql.DeltaSparkSessionExtension")
             .config(

@@ -30,7 +30,7 @@ abstract class ServerCommand implements Callable<Integer> {
   @Option(
       names = {"-c", "--config"},
       paramLabel = "FILE",
-      description = "The properties file; see docs/configuration.md.")
+      description = "The properties file; see docs/operate/configuration.md.")
   @Nullable Path configurationFile;
 
   @Option(names = "--set", paramLabel = "KEY=VALUE", description = "Override a setting.")

@@ -18,7 +18,10 @@ import java.util.concurrent.TimeoutException;
 import java.util.function.Function;
 import java.util.stream.Stream;
 
-/** The command line of the independent check. Faults come from outside; see docs/testing.md. */
+/**
+ * The command line of the independent check. Faults come from outside; see
+ * docs/internals/testing.md.
+ */
 public final class Audit {
   /** The client of release 0.1.0 has no truncate, concat or lower bounds of lengths. */
   static final boolean USES_VERSION_1_API = Boolean.getBoolean("audit.version1.api");

@@ -29,8 +29,8 @@ import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One writer of a log, through gateways, as docs/gateway.md prescribes. It resumes at any gateway
- * after a lost connection or lease, until a resume is refused.
+ * One writer of a log, through gateways, as docs/use/gateway.md prescribes. It resumes at any
+ * gateway after a lost connection or lease, until a resume is refused.
  */
 final class GatewayLog {
   private static final HttpClient HTTP_CLIENT =

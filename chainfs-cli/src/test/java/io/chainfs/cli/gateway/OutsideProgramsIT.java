@@ -14,7 +14,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Needs the programs and packages that docs/gateway.md lists. */
+/** Needs the programs and packages that docs/use/gateway.md lists. */
 @EnabledIfSystemProperty(
     named = "chainfs.python",
     matches = ".+",

@@ -67,7 +67,7 @@ class MonitoringIT {
   @ParameterizedTest
   @ValueSource(
       strings = {
-        "../docs/runbook.md",
+        "../docs/operate/runbook.md",
         "src/distribution/monitoring/alerts.yml",
         "src/distribution/monitoring/grafana-dashboard.json"
       })

@@ -14,7 +14,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Needs the programs and packages that docs/building.md lists. */
+/** Needs the programs and packages that docs/internals/building.md lists. */
 @EnabledIfSystemProperty(
     named = "chainfs.s3.clients",
     matches = "true",

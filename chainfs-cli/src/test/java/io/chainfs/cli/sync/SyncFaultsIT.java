@@ -153,7 +153,7 @@ class SyncFaultsIT extends SyncTestBase {
     assertThat(runSync().get("copied_bytes").asLong()).isZero();
   }
 
-  /** Follows docs/mirroring.md. */
+  /** Follows docs/operate/mirroring.md. */
   @Test
   void failsOverAndBack() throws IOException {
     List<Long> mirroredLengths;

@@ -28,7 +28,7 @@ import java.util.stream.Stream;
 
 /**
  * Measures a metadata group that {@link DatasetLoader} has formatted, and simulates its storage
- * nodes. docs/sizing.md lists the steps.
+ * nodes. docs/operate/sizing.md lists the steps.
  */
 public final class ScaleBenchmark {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
@@ -136,7 +136,7 @@ public final class ScaleBenchmark {
       }
       default ->
           throw new IllegalArgumentException(
-              "unknown step " + String.join(":", fields) + "; see docs/sizing.md");
+              "unknown step " + String.join(":", fields) + "; see docs/operate/sizing.md");
     };
   }
 

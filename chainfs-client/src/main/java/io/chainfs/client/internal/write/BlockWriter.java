@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Writes one {@link BlockRange} through a series of pipelines. Setup, recovery and planned
  * replacement are the same cycle: allocate a stamp, open the stream, resend, commit the pipeline.
- * See docs/protocol.md.
+ * See docs/internals/protocol.md.
  */
 final class BlockWriter {
   private enum State {

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Derives suspicions from what a stream's acks and link report. It sends nothing. A suspicion needs
- * both a wait beyond the timeout and a member that explains it. See docs/protocol.md.
+ * both a wait beyond the timeout and a member that explains it. See docs/internals/protocol.md.
  */
 final class ChainMonitor {
   private static final int DISK_TIMEOUT_FACTOR = 2;

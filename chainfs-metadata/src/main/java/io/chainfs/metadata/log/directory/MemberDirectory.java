@@ -23,7 +23,9 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** The locked {@code metadata.directory} and its working store. See docs/metadata-group.md. */
+/**
+ * The locked {@code metadata.directory} and its working store. See docs/operate/metadata-group.md.
+ */
 public final class MemberDirectory implements AutoCloseable {
   static final String IDENTITY_FILE_NAME = "member.properties";
 

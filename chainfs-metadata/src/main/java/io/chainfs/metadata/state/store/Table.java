@@ -33,7 +33,8 @@ import io.chainfs.protocol.message.RetentionRule;
 import io.chainfs.protocol.message.UploadInfo;
 
 /**
- * A key range of the store with values of type {@code M}. docs/metadata.md lists the keys.
+ * A key range of the store with values of type {@code M}. docs/internals/metadata.md lists the
+ * keys.
  *
  * @param cached whether decoded values are kept in the record cache
  */

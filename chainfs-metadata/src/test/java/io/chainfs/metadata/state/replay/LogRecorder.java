@@ -21,7 +21,7 @@ import java.util.function.Supplier;
 
 /**
  * Records the fixture of {@link RecordedLogReplayTest}. Run it once per release, on the released
- * code, as docs/building.md describes.
+ * code, as docs/internals/building.md describes.
  */
 public final class LogRecorder {
   private static final StateListener NO_LISTENER = new StateListener() {};
