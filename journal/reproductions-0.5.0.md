@@ -14,6 +14,7 @@ Up to nine ran at a time on 16 cores. The upgrade scripts started from release 0
 |---|---|
 | `environment/delayed-election-thread-makes-second-leader.py` | Its breakpoint moved to `ElectionRound.becomeLeader`, which replaced the old method |
 | `gateway/restart-forgets-revocations-of-first-ca.py` | Servers refuse an incomplete `crl.pem`, so it appends the missing list as the message says |
+| `group/length-retries-are-audited-as-denials`, and the power loss of `histories/cluster_harness.py` | Remove only the witness files from `/dev/shm`, which now also has a schedule per device that all nodes of a host share |
 | `group/unmounted-data-disk-is-formatted-after-journal-replacement` | Accepts the directories only if the reason names nothing but the journal |
 | `histories/delayed-heartbeat-invalidates-replica.py` | Accepts the emptied node with `--accept-data-loss` |
 | `operator/decommissioning-node-formats-mount-point` | The node waits instead of exiting, so the script waits 30 s for it |
