@@ -52,7 +52,18 @@ Of those 249 tests, 188 passed in the first complete run, and one skipped itself
 
 ## Speed
 
-[The manual](../docs/use/s3.md#performance) has the figures, all from four shared cores of a busy host. Nothing was tuned.
+From `java chainfs-bench/MeasureS3.java`, in a closed loop with real syncs, three runs each. Three metadata members, four storage nodes, the gateway and the callers
+shared four cores of a **busy host** (load 90 to 150 on 32 cores), so only the ratios mean much.
+
+| Work | S3 endpoint | Compared with |
+|---|---|---|
+| Put of 64 MiB, 4 callers | 176–228 MB/s | `bench stream`: 216–225 |
+| Get of 64 MiB, 4 callers | 602–692 MB/s | `bench stream`: 952–1,072 |
+| Put of 4 KiB, 64 callers | 678–747 per second | One MinIO server with four directories: 517–666 |
+| Get of 4 KiB, 64 callers | 1,664–2,831 per second | The same: 3,813–4,115 |
+| 1,000 keys from a directory of a million | p50 7–8 ms, p99 17–26 ms | |
+
+Nothing was tuned.
 
 | Target | Result |
 |---|---|
