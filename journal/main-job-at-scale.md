@@ -8,6 +8,8 @@ One host shares its disk and cores among all nodes, and its round trips take mic
    Which of a kill, a power loss, a freeze, a slow disk, a slow link, a lossy link, a one-way cut and the loss of a rack costs most? 48 is the least size of the separate shape.
 2. Only then, on 400 with 2,000 writers: where does the time of a flush go at full size? Do the leader, the standbys and the tail hold when a rack of 20 and the leader fail?
 3. On 400 machines, a fifth of the nodes was excluded at any time, and each log moved once a minute. On 48 again: do these exclusions shorten the tail or lengthen it? A shared host has no slower machines.
+4. The first run on 400 failed the leader and the rack 3 s apart, measured no kill, and left 50 writers unverified. With the release's code: how long do writers stall when both fail at one instant,
+   when the new leader knows no standby's state, and is every byte there? One host cannot run this load. The changed programs are rehearsed on 48 machines, which also answers question 3 and gives the tail to compare with.
 
 ## Method
 
