@@ -145,7 +145,7 @@
   </build>
 
   <profiles>
-    <!-- Tests the gateway with curl and Python. See docs/use/gateway.md. -->
+    <!-- Tests the gateway with curl and Python. See OutsideProgramsIT. -->
     <profile>
       <id>gateway-clients</id>
       <properties>

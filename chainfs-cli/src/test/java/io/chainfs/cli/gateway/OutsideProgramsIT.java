@@ -14,7 +14,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Needs the programs and packages that docs/use/gateway.md lists. */
+/** Needs curl, webhdfs in NODE_PATH, and Python with fsspec, hdfs, requests and pyarrow. */
 @EnabledIfSystemProperty(
     named = "chainfs.python",
     matches = ".+",
