@@ -6,6 +6,17 @@ import io.netty.buffer.ByteBuf;
 /**
  * The codec of acks. A frame has its type, one entry per stream, and the CRC32C of both. Accessors
  * take the buffer index of an entry and allocate nothing.
+ *
+ * <p>An entry is a stream's complete state, so the latest one holds. Layout, with sizes in bytes:
+ *
+ * <pre>
+ * 8  stamp
+ * 4  length that is durable on this member and downstream, or NOT_ACKED
+ * 4  send limit. While a member is copying, the length that it has.
+ * 8  MemberTimings
+ * 1  bits 0 to 2: members that ask to be replaced; bit 3: COPYING; bits 4, 5: the middle
+ *    or the tail is silent; bits 6, 7: it requests the replicated length
+ * </pre>
  */
 public final class AckFrames {
   public static final int ENTRY_BYTES = 25;

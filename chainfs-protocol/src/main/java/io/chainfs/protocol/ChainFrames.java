@@ -6,6 +6,19 @@ import io.netty.buffer.ByteBuf;
 /**
  * The codec of packets, whose header has the type, flags, stamp, offset and checksum. Accessors
  * read at the frame's reader index and allocate nothing.
+ *
+ * <p>Layout after the type byte, with sizes in bytes:
+ *
+ * <pre>
+ * 1     flags
+ * 8     stamp, which identifies the stream
+ * 8     offset in the block
+ * 4     CRC32C of the payload, XOR a hash of flags, stamp and offset
+ * rest  payload, up to 1 MiB
+ * </pre>
+ *
+ * <p>A corrupt packet, or one beyond its credit, ends its stream. A frame that cannot be attributed
+ * to a stream closes the connection.
  */
 public final class ChainFrames {
   public static final int HEADER_BYTES = 22;

@@ -1,6 +1,11 @@
 package io.chainfs.protocol;
 
-/** The first byte of every frame. Values below {@link #OPEN_STREAM} belong to the transport. */
+/**
+ * The first byte of every frame. Values below {@link #OPEN_STREAM} belong to the transport.
+ *
+ * <p>The body of {@link #EXPECT_CLUSTER} is a cluster UUID in UTF-8. A server of another cluster
+ * refuses the connection. {@link #PING} and {@link #PONG} have no body.
+ */
 public final class FrameType {
   public static final byte HELLO = 1;
   public static final byte REQUEST = 2;

@@ -36,7 +36,19 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.Spec;
 
-/** The fault test. */
+/**
+ * The fault test.
+ *
+ * <p>A run has three phases: load under faults; completion of all calls and a read of every file;
+ * and an fsck. The last two share {@code --progress-timeout}. Under injected faults, any error that
+ * the workload did not cause is a violation. The stored data is about {@code --writers} times
+ * {@code --log-size}, plus 768 MiB.
+ *
+ * <p>A round combines faults on up to two storage nodes and one metadata member. Stored data is
+ * destroyed only after earlier losses are repaired, and corruption, which can stay undetected,
+ * always hits storage-0. Partitions use loopback proxies, which take about 21 file descriptors per
+ * writer; {@code --faults} without partition omits them.
+ */
 @Command(
     name = "chaos",
     description = "Run clients under faults and check their history against every promise.",

@@ -21,6 +21,21 @@ import java.util.stream.Stream;
 /**
  * The command line of the independent check. Faults come from outside; see
  * docs/internals/testing.md.
+ *
+ * <p>{@code record HISTORY URI WRITER_COUNT SECONDS} records a history, and {@code check HISTORY
+ * OUTAGES} checks it. OUTAGES has one line {@code START END}, in Unix nanoseconds, per interval
+ * with fewer than three storage nodes. Each fault must be shorter than the clients' timeouts of 60
+ * s, and end before the load does. journal/independent-check.md lists the checks. System
+ * properties:
+ *
+ * <ul>
+ *   <li>audit.record.interval.millis: 5 by default.
+ *   <li>audit.max.batch.records: makes late writers skip records.
+ *   <li>audit.retained.bytes, audit.stream.bytes: the size of the kept logs and of the streamed
+ *       file.
+ *   <li>audit.tls.directory: an administrator's identity.
+ *   <li>audit.gateways: the host:port of each gateway.
+ * </ul>
  */
 public final class Audit {
   /** The client of release 0.1.0 has no truncate, concat or lower bounds of lengths. */

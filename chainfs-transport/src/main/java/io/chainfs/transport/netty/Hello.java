@@ -17,6 +17,21 @@ import java.io.IOException;
 /**
  * The first frame that a client sends. A server answers it only to refuse the connection, or to
  * select a wire version above the client's lowest, so negotiation costs no round trip.
+ *
+ * <p>Layout after the type byte, with sizes in bytes:
+ *
+ * <pre>
+ * 4     "CHFS"
+ * 1     highest minus lowest wire version
+ * 1     lowest wire version
+ * 1     bit 0: bulk traffic class; bits 1 to 7: shard index. The index after the last
+ *       shard selects the loop that accepts connections and answers only CheckReady.
+ * rest  user name in UTF-8. Under TLS: empty, or the subject for which an admin or node acts.
+ * </pre>
+ *
+ * <p>An answer has the same type, and then either a zero byte and the highest common version, or an
+ * {@code ErrorResponse}. A gateway adds its user's {@code certificateId} to the subject, which the
+ * server checks against its revocation list.
  */
 record Hello(VersionRange versions, TrafficClass trafficClass, int shardIndex, String userName) {
   /** Holds the subject of a user in 1,000 groups with names of 250 bytes. */

@@ -12,6 +12,17 @@ import java.io.IOException;
 /**
  * A decoded REQUEST or RESPONSE frame. The buffers are unretained slices of the received frame.
  *
+ * <p>Layout after the type byte, with sizes in bytes:
+ *
+ * <pre>
+ * 8     call ID, unique within the connection
+ * 2     code. Bit 15 of a method ID asks a Raft follower to relay the call.
+ * 4     message length
+ * n     message
+ * 4     CRC32C from the type byte to the end of the message
+ * rest  attachment: the file data of a read, whose checksums are in the message
+ * </pre>
+ *
  * @param code the method ID of a request, or the status of a response
  */
 public record RpcFrame(long callId, int code, ByteBuf message, ByteBuf attachment) {

@@ -24,7 +24,17 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The locked {@code metadata.directory} and its working store. See docs/operate/metadata-group.md.
+ * The locked {@code metadata.directory} and its working store.
+ *
+ * <pre>
+ * member.properties                format version, cluster ID and UUID, current member ID
+ * lock, origin                     the process's lock; see CopyMarker
+ * member-ID/raft/                  Ratis's log segments, term and vote
+ * member-ID/acknowledged           the term and index that tell a torn write from corruption
+ * member-ID/retired                if present, why this ID must never vote again
+ * member-ID/snapshots/TERM_INDEX/  the last two RocksDB checkpoints, with manifests
+ * working-store/                   the live database, linked from a snapshot at each start
+ * </pre>
  */
 public final class MemberDirectory implements AutoCloseable {
   static final String IDENTITY_FILE_NAME = "member.properties";

@@ -15,6 +15,10 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Delays each response that would confirm a deletion until the deleted files' writers are fenced.
+ *
+ * <p>No call may report the path as deleted, purged, absent, replaced or recovered before then. So
+ * every call on that path, an ancestor or a descendant waits, except the status or creation of an
+ * ancestor and a listing above the parent. A lookup of an absent file ID waits for all deletions.
  */
 public final class DeletionBarrier {
 

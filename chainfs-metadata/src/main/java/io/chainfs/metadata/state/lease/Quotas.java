@@ -23,6 +23,14 @@ import java.util.Locale;
 /**
  * Sets and enforces the byte and entry limits of directories. Only growth is ever refused. From
  * feature level 3 on, a byte quota also counts open blocks at their capacity, and the trash.
+ *
+ * <p>Bytes count before replication, and include staged files. Of several staged replacements of
+ * one file, the oldest needs quota only beyond the length that it frees. Chain changes, lease
+ * recoveries and closes are never refused.
+ *
+ * <p>A few idle logs could reserve a whole quota. A new block's share is therefore an eighth of the
+ * available bytes, divided by the count of open files below the directory. If that is below the
+ * block size, the block gets at most its share, and at most 1 MiB or the file's length.
  */
 public final class Quotas {
 

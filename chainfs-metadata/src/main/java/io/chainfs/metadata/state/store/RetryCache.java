@@ -15,7 +15,16 @@ import java.util.List;
 import java.util.Locale;
 import java.util.function.Supplier;
 
-/** The replicated results of clients' mutations, errors included. */
+/**
+ * The replicated results of clients' mutations, errors included.
+ *
+ * <p>Each call carries its client's lowest pending sequence. Results below it are deleted, and a
+ * delayed duplicate below it is refused, as is one of a sequence that the client has abandoned.
+ *
+ * <p>The clock is the sum of the leaders' monotonic clocks, with at most one minute per entry, so a
+ * clock jump or a pause expires nothing. A call carries a value of it from before its first
+ * attempt. If that is older than {@code RETENTION} and no result is stored, the call is refused.
+ */
 public final class RetryCache {
   /** How long the results of an inactive client are kept, on the state's monotonic clock. */
   public static final Duration RETENTION = Duration.ofHours(1);

@@ -33,8 +33,40 @@ import io.chainfs.protocol.message.RetentionRule;
 import io.chainfs.protocol.message.UploadInfo;
 
 /**
- * A key range of the store with values of type {@code M}. docs/internals/metadata.md lists the
- * keys.
+ * A key range of the store with values of type {@code M}.
+ *
+ * <p>The first key byte names the table. A number is a byte count and that many big-endian bytes,
+ * and text is UTF-8. The remaining key components are:
+ *
+ * <pre>
+ * S, a        none
+ * D           parent ID, name
+ * I, O, o     file ID
+ * F           file ID, end offset; from a file's second sealed block on
+ * G           file ID, block index; the value is the file offset
+ * A, L, r     directory ID
+ * J           user length, user, path, NUL, inverted trash ID; also under the empty user
+ * B           block ID
+ * N, n        storage ID; n is the tombstone of a removed decommissioned node
+ * R, Z        storage ID, replica ID
+ * P           counted replicas, block ID
+ * X           storage ID, queue position; the value is a replica ID
+ * H, T, W     0, queue position
+ * E, e        0, queue position
+ * V           unlinked file ID, block ID
+ * Y           deletion ID
+ * m           upload ID
+ * M           bucket ID, user, key, NUL, upload ID
+ * k           access key ID
+ * h           last log index of a past leadership; the value is its history ID
+ * s           snapshot ID
+ * l           snapshot ID, kind, ID
+ * d, f, u     key in D, F or A, NUL, 8 bytes of snapshot ID
+ * C           client key: user, NUL, client ID
+ * K           client key length, client key, sequence
+ * Q           table (X, T, W, H or E), first key component
+ * U           table (R or P), first key component
+ * </pre>
  *
  * @param cached whether decoded values are kept in the record cache
  */
