@@ -1,7 +1,7 @@
 package io.chainfs.client;
 
+import io.chainfs.client.internal.write.PipelineRecoveryTimeline.Phase;
 import io.chainfs.client.internal.write.RecoveryReport;
-import io.chainfs.client.internal.write.RecoveryTimeline.Phase;
 import io.chainfs.client.internal.write.WriteStatistics;
 import java.net.URLEncoder;
 import java.nio.charset.StandardCharsets;

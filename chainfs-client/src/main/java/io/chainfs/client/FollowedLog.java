@@ -110,7 +110,7 @@ final class FollowedLog {
   }
 
   /** Events are missing, so nothing is known about the present file. */
-  void forgetEvents() {
+  void invalidateEvents() {
     pathCursor = "";
     closedEnd = null;
     changed = true;

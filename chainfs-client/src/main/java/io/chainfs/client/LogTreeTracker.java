@@ -178,8 +178,8 @@ final class LogTreeTracker {
       eventsMissing = true;
       unlistedDirectories.clear();
       // Cursors from before a restore do not compare with the new ones.
-      logs.values().forEach(FollowedLog::forgetEvents);
-      removedLogs.forgetChecks();
+      logs.values().forEach(FollowedLog::invalidateEvents);
+      removedLogs.clearChecks();
     }
     addListing(rootPath);
   }

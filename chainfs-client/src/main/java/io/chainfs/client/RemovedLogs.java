@@ -47,7 +47,7 @@ final class RemovedLogs {
   }
 
   /** Cursors from before a restore of the metadata do not compare with the new ones. */
-  void forgetChecks() {
+  void clearChecks() {
     unchecked.addAll(checked.keySet());
     checked.clear();
     checkCursor = "";

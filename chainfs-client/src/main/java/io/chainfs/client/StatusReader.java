@@ -245,7 +245,7 @@ final class StatusReader {
                 blocks.toBuilder().setFile(file).build(), LISTING_LENGTH_TIMEOUT));
   }
 
-  private static boolean lacksLength(FileInfo file, Map<FileVersion, ResolvedLength> lengths) {
+  private static boolean isLengthMissing(FileInfo file, Map<FileVersion, ResolvedLength> lengths) {
     return file.getOpen() && findLength(file, lengths).isEmpty();
   }
 
@@ -261,9 +261,9 @@ final class StatusReader {
     if (lengthMode == LengthMode.SEALED) {
       return completedFuture(true);
     }
-    Predicate<FileInfo> lacksLength = file -> lacksLength(file, lengths);
-    return resolveBatches(files.stream().filter(lacksLength).toList(), source, lengths)
-        .thenApply(resolved -> files.stream().noneMatch(lacksLength));
+    Predicate<FileInfo> isLengthMissing = file -> isLengthMissing(file, lengths);
+    return resolveBatches(files.stream().filter(isLengthMissing).toList(), source, lengths)
+        .thenApply(resolved -> files.stream().noneMatch(isLengthMissing));
   }
 
   private CompletableFuture<Void> resolveBatches(

@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param <T> the type of the parsed value
  */
 public final class Setting<T> {
-  private static final List<Map.Entry<Pattern, String>> PATH_MISTAKES =
+  private static final List<Map.Entry<Pattern, String>> INVALID_PATH_PATTERNS =
       List.of(
           Map.entry(
               Pattern.compile("^\\[\\w+]"),
@@ -127,9 +127,9 @@ public final class Setting<T> {
 
   /** Each refused form is a valid path, which a server would create on the root file system. */
   private static String parseConfiguredPath(String text) {
-    for (Map.Entry<Pattern, String> mistake : PATH_MISTAKES) {
-      if (mistake.getKey().matcher(text).find()) {
-        throw new IllegalArgumentException(mistake.getValue());
+    for (Map.Entry<Pattern, String> invalidPattern : INVALID_PATH_PATTERNS) {
+      if (invalidPattern.getKey().matcher(text).find()) {
+        throw new IllegalArgumentException(invalidPattern.getValue());
       }
     }
     return parsePath(text);

@@ -35,14 +35,14 @@ final class ContextClients {
     } catch (IOException e) {
       // A member that is down changes nothing, but the URI may name another cluster by now.
       if (PinnedNetwork.isRefusalOfOtherCluster(e)) {
-        forgetCluster(new Key(uri, settings), client);
+        removeCluster(new Key(uri, settings), client);
         return getOrCreateClient(uri, settings);
       }
     }
     return client;
   }
 
-  private static synchronized void forgetCluster(Key key, ChainFsClient client) {
+  private static synchronized void removeCluster(Key key, ChainFsClient client) {
     if (sharedClients.remove(key, client)) {
       fileSystemClients.values().removeIf(key::equals);
     }

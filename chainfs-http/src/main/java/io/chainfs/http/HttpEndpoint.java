@@ -79,7 +79,7 @@ public final class HttpEndpoint implements AutoCloseable {
                 new Page(HttpResponseStatus.OK, PROMETHEUS_CONTENT_TYPE, registry.scrape())));
     routes.put("/health", query -> reportCondition(true));
     routes.put("/ready", query -> reportCondition(ready.getAsBoolean()));
-    HostCheck hostCheck = new HostCheck(settings);
+    HostHeaderValidator hostValidator = new HostHeaderValidator(settings);
     Network.Listener listener =
         transport.listenWithPipeline(
             address,
@@ -89,7 +89,7 @@ public final class HttpEndpoint implements AutoCloseable {
                 pipeline.addLast(
                     new HttpServerCodec(
                         new HttpDecoderConfig().setMaxInitialLineLength(MAX_REQUEST_LINE_BYTES)),
-                    new HttpRequestHandler(routes, hostCheck, denialListener)));
+                    new HttpRequestHandler(routes, hostValidator, denialListener)));
     transport
         .findTlsContext()
         .ifPresent(

@@ -35,16 +35,16 @@ final class HttpRequestHandler extends SimpleChannelInboundHandler<HttpObject> {
   private static final Set<String> MONITORING_PATHS = Set.of("/metrics", "/health", "/ready");
 
   private final Map<String, Route> routes;
-  private final HostCheck hostCheck;
+  private final HostHeaderValidator hostValidator;
   private final BiConsumer<PeerIdentity, String> denialListener;
   private boolean awaitingRequest = true;
 
   HttpRequestHandler(
       Map<String, Route> routes,
-      HostCheck hostCheck,
+      HostHeaderValidator hostValidator,
       BiConsumer<PeerIdentity, String> denialListener) {
     this.denialListener = denialListener;
-    this.hostCheck = hostCheck;
+    this.hostValidator = hostValidator;
     this.routes = routes;
   }
 
@@ -98,9 +98,9 @@ final class HttpRequestHandler extends SimpleChannelInboundHandler<HttpObject> {
         denialListener.accept(peer, uri.rawPath());
         return refuseRequest(HttpResponseStatus.FORBIDDEN);
       }
-      if (!hostCheck.isAllowed(request.headers().get(HttpHeaderNames.HOST, "localhost"))) {
+      if (!hostValidator.isAllowed(request.headers().get(HttpHeaderNames.HOST, "localhost"))) {
         denialListener.accept(peer, uri.rawPath());
-        return CompletableFuture.completedFuture(hostCheck.createRefusal());
+        return CompletableFuture.completedFuture(hostValidator.createRefusal());
       }
     }
     Route route = routes.get(uri.rawPath());

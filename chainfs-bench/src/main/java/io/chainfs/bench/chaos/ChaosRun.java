@@ -2,8 +2,8 @@ package io.chainfs.bench.chaos;
 
 import io.chainfs.bench.chaos.check.HistoryChecker;
 import io.chainfs.bench.chaos.fault.FaultDriver;
+import io.chainfs.bench.chaos.fault.IncrementalFsck;
 import io.chainfs.bench.chaos.fault.NodeController;
-import io.chainfs.bench.chaos.fault.ReplicationCheck;
 import io.chainfs.bench.chaos.history.Event.FaultsEnded;
 import io.chainfs.bench.chaos.history.Event.FsckCompleted;
 import io.chainfs.bench.chaos.history.Event.RunStarted;
@@ -54,7 +54,7 @@ final class ChaosRun {
       runPhases(
           formatUri(addresses),
           runDirectory,
-          new ReplicationCheck(client, runDirectory),
+          new IncrementalFsck(client, runDirectory),
           () -> Thread.sleep(POLL_INTERVAL_MILLIS));
       if (!checker.hasViolations()) {
         client.delete(runDirectory, true);
@@ -78,7 +78,7 @@ final class ChaosRun {
               false,
               nodes.size() - addresses.size(),
               options.leaseTimeout.toMillis()));
-      ReplicationCheck replication = new ReplicationCheck(client, runDirectory);
+      IncrementalFsck replication = new IncrementalFsck(client, runDirectory);
       FaultDriver driver =
           new FaultDriver(cluster, controller, network, recorder, replication, options.faults);
       runPhases(formatUri(addresses), runDirectory, replication, driver::runRound);
@@ -89,7 +89,7 @@ final class ChaosRun {
 
   /** Ends the faults at the first violation, so that the logs end near its cause. */
   private void runPhases(
-      String uri, String runDirectory, ReplicationCheck replication, Tasks.Task faultRound)
+      String uri, String runDirectory, IncrementalFsck replication, Tasks.Task faultRound)
       throws IOException, InterruptedException {
     try (Workload workload =
         new Workload(
@@ -110,7 +110,7 @@ final class ChaosRun {
     }
   }
 
-  private void awaitCleanFsck(ReplicationCheck replication, long deadline)
+  private void awaitCleanFsck(IncrementalFsck replication, long deadline)
       throws IOException, InterruptedException {
     while (true) {
       replication.suspectAllFiles();

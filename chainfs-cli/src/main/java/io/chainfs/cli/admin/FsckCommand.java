@@ -32,7 +32,7 @@ public final class FsckCommand extends ClientCommand {
 
   private Map<String, Object> checkTree(IoConsumer<FsckReport.Problem> printer) throws IOException {
     FsckReport report = new FsckReport(printer);
-    new TreeCheck(parsePath(path), verify, report).checkTree();
+    new FsckRun(parsePath(path), verify, report).checkTree();
     if (!report.isHealthy()) {
       markFailed();
     }

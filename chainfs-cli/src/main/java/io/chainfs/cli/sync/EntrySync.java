@@ -131,7 +131,7 @@ final class EntrySync {
     FileStatus original = findStatus(sourcePath);
     Optional<FileCopy> log = context.logs().findCopy(job.path());
     if (log.isPresent()) {
-      if (original != null && copy != null && log.get().connects(original, copy)) {
+      if (original != null && copy != null && log.get().isCurrentCopy(original, copy)) {
         copyFile(original, copy, log.get());
         return;
       }
@@ -329,7 +329,7 @@ final class EntrySync {
       if (options.follow && !sealed) {
         output.flush();
         FileStatus copy = copyPath.client().getStatus(copyPath.path(), LengthMode.SEALED);
-        if (!transfer.connects(original, copy)) {
+        if (!transfer.isCurrentCopy(original, copy)) {
           throw FileCopy.createConflictError(copyPath.path());
         }
         syncAttributes(original, copy, copy.originTag(), false);

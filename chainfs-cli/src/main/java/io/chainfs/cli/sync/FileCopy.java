@@ -59,7 +59,7 @@ final class FileCopy {
   }
 
   /** Returns whether this still writes {@code copy}, from the same version as {@code current}. */
-  boolean connects(FileStatus current, FileStatus copy) {
+  boolean isCurrentCopy(FileStatus current, FileStatus copy) {
     return current.fileId() == original.fileId()
         && current.truncationCount() == original.truncationCount()
         && copy.fileId() == output.getFileId()

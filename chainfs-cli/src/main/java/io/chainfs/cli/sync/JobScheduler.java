@@ -60,7 +60,7 @@ final class JobScheduler implements Closeable {
 
   private final IoConsumer<Job> worker;
   private final Consumer<IOException> errorReporter;
-  private final boolean retryForever;
+  private final boolean unlimitedRetries;
   private final Map<Job.Pool, ThreadPoolExecutor> executors = new EnumMap<>(Job.Pool.class);
   private final Set<Task> unfinishedTasks = new HashSet<>();
   private final Map<String, Task> delayedTasks = new HashMap<>();
@@ -71,10 +71,11 @@ final class JobScheduler implements Closeable {
   private @Nullable Throwable fatalError;
   private boolean closed;
 
-  JobScheduler(IoConsumer<Job> worker, Consumer<IOException> errorReporter, boolean retryForever) {
+  JobScheduler(
+      IoConsumer<Job> worker, Consumer<IOException> errorReporter, boolean unlimitedRetries) {
     this.worker = worker;
     this.errorReporter = errorReporter;
-    this.retryForever = retryForever;
+    this.unlimitedRetries = unlimitedRetries;
     for (Job.Pool pool : Job.Pool.values()) {
       executors.put(
           pool,
@@ -213,7 +214,7 @@ final class JobScheduler implements Closeable {
     boolean outage = failure instanceof UnavailableException && code != ErrorCode.BLOCK_UNAVAILABLE;
     if (!(failure instanceof IOException error)
         || error instanceof SourceHistory.UnconfirmedException
-        || (outage && !retryForever)) {
+        || (outage && !unlimitedRetries)) {
       fatalError = fatalError == null ? failure : fatalError;
       return;
     }
@@ -223,7 +224,7 @@ final class JobScheduler implements Closeable {
     if (!transientConflict && reportedPaths.add(job.path())) {
       errorReporter.accept(error);
     }
-    if (transientConflict || retryForever) {
+    if (transientConflict || unlimitedRetries) {
       Duration backoff = MIN_RETRY_DELAY.multipliedBy(1L << Math.min(failureCount, 16));
       // Another sync has taken the file. Taking it back at once would stall both.
       boolean maximal = code == ErrorCode.LEASE_LOST || backoff.compareTo(MAX_RETRY_DELAY) > 0;

@@ -65,7 +65,7 @@ record RenameSync(EntrySync.Context context, Destination destination, Job job) {
     FileStatus copy = EntrySync.findStatus(copyPath);
     FileStatus original = EntrySync.findStatus(context.sourceRoot().resolve(newPath));
     context.closeLog(oldPath);
-    if (copy != null && original != null && log.connects(original, copy)) {
+    if (copy != null && original != null && log.isCurrentCopy(original, copy)) {
       renameCopy(log.verifyCopy(copyPath.client(), copyPath.path()), newPath);
     }
   }

@@ -250,7 +250,7 @@ final class Workload {
               CompletableFuture<Void> writing =
                   runConcurrently(
                       Stream.<Runnable>concat(
-                          Stream.of(() -> writeBriefly(firstWriter)),
+                          Stream.of(() -> writeShortSession(firstWriter)),
                           clients.stream()
                               .limit(3)
                               .map(client -> () -> takeOverFile(file, client))));
@@ -273,11 +273,11 @@ final class Workload {
       if (drawInteger(0, 4) > 0) {
         file.recoverLease(client);
       }
-      file.append(client).ifPresent(Workload::writeBriefly);
+      file.append(client).ifPresent(Workload::writeShortSession);
     }
   }
 
-  private static void writeBriefly(RecordedWriter writer) {
+  private static void writeShortSession(RecordedWriter writer) {
     for (int count = drawInteger(0, 150); count > 0 && !writer.hasFailed(); count--) {
       writer.writeBytes(drawInteger(1, 3000));
       if (drawInteger(0, 3) > 0) {
@@ -296,7 +296,7 @@ final class Workload {
         .ifPresent(
             writer -> {
               CompletableFuture<Void> writing =
-                  runConcurrently(Stream.of(() -> writeBriefly(writer)));
+                  runConcurrently(Stream.of(() -> writeShortSession(writer)));
               sleepMillis(drawInteger(0, 1000));
               file.delete(clients.get(1));
               writing.join();

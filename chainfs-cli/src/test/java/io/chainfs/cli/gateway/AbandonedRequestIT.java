@@ -303,7 +303,7 @@ class AbandonedRequestIT extends GatewayTestBase {
   void connectedTakeoverAlsoFencesAWriterThatPrecededItsPong() throws Exception {
     try (Socket socket = sendTakeover("/repeated")) {
       byte[] payload = receivePing(socket);
-      ChainFsOutputStream rival = client.create("/repeated");
+      ChainFsOutputStream competingWriter = client.create("/repeated");
       sendPong(socket, payload);
       byte[] nextPayload;
       do {
@@ -312,7 +312,7 @@ class AbandonedRequestIT extends GatewayTestBase {
       sendPong(socket, nextPayload);
 
       assertThat(receiveFrame(socket, TEXT_FRAME_TYPE)).asString(UTF_8).contains("durable_length");
-      assertThatThrownBy(rival::close).isInstanceOf(LeaseLostException.class);
+      assertThatThrownBy(competingWriter::close).isInstanceOf(LeaseLostException.class);
     }
   }
 

@@ -135,7 +135,7 @@ record Copies(S3Call call) {
 
   private @Nullable ChainFsInputStream openSource(ObjectName name) throws IOException {
     try {
-      return ObjectReads.namesFile(name)
+      return ObjectReads.isFileKey(name)
           ? call.commitChange(() -> call.client().open(ObjectKeys.getPath(name)))
           : null;
     } catch (ChainFsException e) {

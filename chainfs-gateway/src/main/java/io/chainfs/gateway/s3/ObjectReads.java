@@ -28,7 +28,7 @@ record ObjectReads(S3Call call, Semaphore largeBuffers) {
     ObjectName name = exchange.getName();
     boolean headOnly = exchange.getHead().method().equals("HEAD");
     // Only an open reaches the files of a snapshot.
-    if ((headOnly && !name.getKey().contains(".snapshot/")) || !namesFile(name)) {
+    if ((headOnly && !name.getKey().contains(".snapshot/")) || !isFileKey(name)) {
       FileInfo file = call.requireObject(name);
       if (!file.getOpen()) {
         sendHeaders(file, file.getSealedLength());
@@ -56,7 +56,7 @@ record ObjectReads(S3Call call, Semaphore largeBuffers) {
                         : error));
   }
 
-  static boolean namesFile(ObjectName name) {
+  static boolean isFileKey(ObjectName name) {
     return ObjectKeys.isValid(name.getKey()) && !ObjectKeys.isDirectory(name.getKey());
   }
 

@@ -5,8 +5,8 @@ import io.chainfs.metadata.message.CommandResult;
 import io.chainfs.metadata.message.LogEntry;
 import io.chainfs.metadata.rpc.MethodPolicies;
 import io.chainfs.metadata.rpc.MethodPolicy;
-import io.chainfs.metadata.service.context.Leader;
-import io.chainfs.metadata.service.context.LeadershipContext;
+import io.chainfs.metadata.service.context.LeaderServices;
+import io.chainfs.metadata.service.context.ServingLoopContext;
 import io.chainfs.metadata.service.deletion.DeletionBarrier;
 import io.chainfs.metadata.service.deletion.ReclaimDriver;
 import io.chainfs.metadata.service.deletion.WriterFencer;
@@ -32,8 +32,8 @@ import org.jspecify.annotations.Nullable;
 final class Leadership {
 
   private final ServiceDependencies dependencies;
-  private final LeadershipContext context;
-  private final Leader leader;
+  private final ServingLoopContext context;
+  private final LeaderServices leader;
   private final WriterFencer fencer;
   private final DeletionBarrier deletionBarrier;
   private final ReclaimDriver reclaimDriver;
@@ -46,11 +46,11 @@ final class Leadership {
   Leadership(
       ServiceDependencies dependencies,
       MetadataState state,
-      Leader.Factory leaderFactory,
+      LeaderServices.Factory servicesFactory,
       boolean afterOutage) {
     this.dependencies = dependencies;
-    context = new LeadershipContext(dependencies, state);
-    leader = leaderFactory.startLeader(context);
+    context = new ServingLoopContext(dependencies, state);
+    leader = servicesFactory.startServices(context);
     reclaimDriver = new ReclaimDriver(context, state);
     fencer = new WriterFencer(context, state, leader);
     deletionBarrier = new DeletionBarrier(state, fencer);
@@ -72,7 +72,7 @@ final class Leadership {
     }
   }
 
-  Leader getLeader() {
+  LeaderServices getLeader() {
     return leader;
   }
 

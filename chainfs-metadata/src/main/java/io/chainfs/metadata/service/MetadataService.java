@@ -4,7 +4,7 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.MessageLite;
 import io.chainfs.config.Settings;
 import io.chainfs.metadata.kv.KeyValueStore;
-import io.chainfs.metadata.leader.LeaderFactory;
+import io.chainfs.metadata.leader.LeaderServicesFactory;
 import io.chainfs.metadata.log.ReplicatedLog;
 import io.chainfs.metadata.message.CommandResult;
 import io.chainfs.metadata.message.LogEntry;
@@ -12,7 +12,7 @@ import io.chainfs.metadata.message.NodeRecord;
 import io.chainfs.metadata.message.StateSummary;
 import io.chainfs.metadata.rpc.MethodPolicies;
 import io.chainfs.metadata.rpc.ServiceMethods;
-import io.chainfs.metadata.service.context.Leader;
+import io.chainfs.metadata.service.context.LeaderServices;
 import io.chainfs.metadata.service.group.CallRelay;
 import io.chainfs.metadata.service.group.LevelMigration;
 import io.chainfs.metadata.service.group.NodeProber;
@@ -55,7 +55,7 @@ public final class MetadataService {
 
   private final ServiceDependencies dependencies;
   private final KeyValueStore store;
-  private final Leader.Factory leaderFactory;
+  private final LeaderServices.Factory servicesFactory;
   private final RpcClient rpcClient;
   private final CallRelay relay;
   private @Nullable MetadataState state;
@@ -94,7 +94,7 @@ public final class MetadataService {
         settings,
         clusterId,
         registry,
-        new LeaderFactory(settings, registry),
+        new LeaderServicesFactory(settings, registry),
         new SecureRandom());
   }
 
@@ -112,7 +112,7 @@ public final class MetadataService {
       Settings settings,
       String clusterId,
       MeterRegistry registry,
-      Leader.Factory leaderFactory,
+      LeaderServices.Factory servicesFactory,
       RandomGenerator keyRandom) {
     this(
         new ServiceDependencies(
@@ -127,18 +127,18 @@ public final class MetadataService {
             VersionRange.FEATURE_LEVELS),
         store,
         rpcServer,
-        leaderFactory);
+        servicesFactory);
   }
 
   MetadataService(
       ServiceDependencies dependencies,
       KeyValueStore store,
       RpcServer rpcServer,
-      Leader.Factory leaderFactory) {
+      LeaderServices.Factory servicesFactory) {
     Network network = dependencies.network();
     this.dependencies = dependencies;
     this.store = store;
-    this.leaderFactory = leaderFactory;
+    this.servicesFactory = servicesFactory;
     rpcServer.setClusterUuid(() -> clusterUuid);
     rpcClient = new RpcClient(network);
     relay =
@@ -299,7 +299,7 @@ public final class MetadataService {
     if (leading && leadership == null) {
       LOG.info("Serving as the leader from appliedIndex={}", getState().getAppliedIndex());
       updateClusterUuid();
-      leadership = new Leadership(dependencies, getState(), leaderFactory, afterOutage);
+      leadership = new Leadership(dependencies, getState(), servicesFactory, afterOutage);
     }
   }
 

@@ -123,7 +123,7 @@ final class LeaderFixture {
                   featureLevels),
               group.getStore(address),
               server,
-              new LeaderFactory(settings, registry));
+              new LeaderServicesFactory(settings, registry));
       service.start();
       metadataProcesses.add(process);
       registries.add(registry);

@@ -201,7 +201,7 @@ final class SimulatedLog implements ReplicatedLog {
   }
 
   /** Runs {@code action} if a majority agrees while the term is unchanged. */
-  private void collectMajority(Predicate<SimulatedLog> question, Runnable action) {
+  private void collectMajority(Predicate<SimulatedLog> condition, Runnable action) {
     long term = disk.term;
     Set<String> agreed = new HashSet<>();
     Consumer<String> counter =
@@ -217,7 +217,7 @@ final class SimulatedLog implements ReplicatedLog {
     for (String peer : peers) {
       callPeer(
           peer,
-          question::test,
+          condition::test,
           agrees -> {
             if (agrees) {
               counter.accept(peer);

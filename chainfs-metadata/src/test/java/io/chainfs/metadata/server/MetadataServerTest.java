@@ -158,13 +158,13 @@ class MetadataServerTest {
     createFile("/before");
     Path backup = downloadBackup();
     stopServers();
-    long valueOfTomorrow = (System.currentTimeMillis() + Duration.ofDays(1).toMillis()) * 1024;
-    storedReplicaId = valueOfTomorrow;
-    reportedIndex = onlyReplicaIsAhead ? 0 : valueOfTomorrow;
+    long futureReplicaId = (System.currentTimeMillis() + Duration.ofDays(1).toMillis()) * 1024;
+    storedReplicaId = futureReplicaId;
+    reportedIndex = onlyReplicaIsAhead ? 0 : futureReplicaId;
 
     restoreGroup(backup);
 
-    assertThat(createFile("/after").getMembers(0).getReplicaId()).isGreaterThan(valueOfTomorrow);
+    assertThat(createFile("/after").getMembers(0).getReplicaId()).isGreaterThan(futureReplicaId);
   }
 
   @Test

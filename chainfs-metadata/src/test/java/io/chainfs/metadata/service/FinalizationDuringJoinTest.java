@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.MessageLite;
 import io.chainfs.config.Settings;
-import io.chainfs.metadata.leader.LeaderFactory;
+import io.chainfs.metadata.leader.LeaderServicesFactory;
 import io.chainfs.metadata.log.MemberAddresses;
 import io.chainfs.metadata.log.Tasks;
 import io.chainfs.metadata.log.directory.MemberFormatter;
@@ -269,7 +269,7 @@ class FinalizationDuringJoinTest {
                   new VersionRange(2, OLD_LEVEL)),
               member.getStore(),
               server,
-              new LeaderFactory(settings, registry));
+              new LeaderServicesFactory(settings, registry));
       service.start();
       server.register(
           GroupMethods.GET_MEMBER_STATUS,

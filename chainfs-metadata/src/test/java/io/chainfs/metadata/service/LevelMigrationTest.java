@@ -4,7 +4,7 @@ import static io.chainfs.metadata.service.ReleaseCluster.ADDRESSES;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.chainfs.metadata.service.context.LeadershipContext;
+import io.chainfs.metadata.service.context.ServingLoopContext;
 import io.chainfs.metadata.state.MetadataState;
 import io.chainfs.protocol.ChainFsException;
 import io.chainfs.protocol.NamespaceMethods;
@@ -84,7 +84,7 @@ class LevelMigrationTest {
     cluster.restartMembers(ADDRESSES, createRelease(4));
     cluster.processes.get(ADDRESSES.get(0)).crash();
     simulation.await(createDirectory("/missed"));
-    simulation.await(((LeadershipContext) cluster.leaderContext).commitFeatureLevel(4));
+    simulation.await(((ServingLoopContext) cluster.leaderContext).commitFeatureLevel(4));
 
     cluster.restartMembers(ADDRESSES.subList(0, 1), VersionRange.FEATURE_LEVELS);
 

@@ -20,8 +20,8 @@ import io.chainfs.metadata.message.RelayedCall;
 import io.chainfs.metadata.message.RelayedResponse;
 import io.chainfs.metadata.message.StartRecoveryCommand;
 import io.chainfs.metadata.message.StateSummary;
-import io.chainfs.metadata.service.context.Leader;
 import io.chainfs.metadata.service.context.LeaderContext;
+import io.chainfs.metadata.service.context.LeaderServices;
 import io.chainfs.metadata.service.runtime.RequestClass;
 import io.chainfs.protocol.BlockTokens;
 import io.chainfs.protocol.ChainFsException;
@@ -88,7 +88,7 @@ class MetadataServiceTest {
   private final RpcClient rpcClient = new RpcClient(client);
   private final MetadataChannel channel =
       new MetadataChannel(client.getEventLoop(), rpcClient, ADDRESSES);
-  private FixedPlacementLeader leader;
+  private FixedPlacementServices leader;
   private long lastSequence;
 
   @BeforeEach
@@ -679,12 +679,12 @@ class MetadataServiceTest {
         (peer, request) ->
             CompletableFuture.completedFuture(
                 MemberStatus.newBuilder().setLeaderAddress(log.getLeaderAddress()).build()));
-    Leader.Factory factory =
-        new Leader.Factory() {
+    LeaderServices.Factory factory =
+        new LeaderServices.Factory() {
 
           @Override
-          public Leader startLeader(LeaderContext context) {
-            leader = new FixedPlacementLeader(context);
+          public LeaderServices startServices(LeaderContext context) {
+            leader = new FixedPlacementServices(context);
             return leader;
           }
         };

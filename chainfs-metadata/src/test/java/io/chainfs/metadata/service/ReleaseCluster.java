@@ -3,8 +3,8 @@ package io.chainfs.metadata.service;
 import io.chainfs.config.Settings;
 import io.chainfs.metadata.log.ReplicatedLog;
 import io.chainfs.metadata.log.SimulatedLogGroup;
-import io.chainfs.metadata.service.context.Leader;
 import io.chainfs.metadata.service.context.LeaderContext;
+import io.chainfs.metadata.service.context.LeaderServices;
 import io.chainfs.metadata.service.runtime.ServiceDependencies;
 import io.chainfs.metadata.service.runtime.ServiceMetrics;
 import io.chainfs.protocol.GroupMethods;
@@ -62,13 +62,13 @@ final class ReleaseCluster {
         (peer, request) ->
             CompletableFuture.completedFuture(
                 MemberStatus.newBuilder().setLeaderAddress(log.getLeaderAddress()).build()));
-    Leader.Factory factory =
-        new Leader.Factory() {
+    LeaderServices.Factory factory =
+        new LeaderServices.Factory() {
 
           @Override
-          public Leader startLeader(LeaderContext context) {
+          public LeaderServices startServices(LeaderContext context) {
             leaderContext = context;
-            return new FixedPlacementLeader(context);
+            return new FixedPlacementServices(context);
           }
         };
     MeterRegistry registry = new SimpleMeterRegistry();

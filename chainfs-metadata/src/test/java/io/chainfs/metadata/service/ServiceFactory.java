@@ -1,7 +1,7 @@
 package io.chainfs.metadata.service;
 
 import io.chainfs.metadata.kv.KeyValueStore;
-import io.chainfs.metadata.service.context.Leader;
+import io.chainfs.metadata.service.context.LeaderServices;
 import io.chainfs.metadata.service.runtime.ServiceDependencies;
 import io.chainfs.transport.rpc.RpcServer;
 
@@ -13,7 +13,7 @@ public final class ServiceFactory {
       ServiceDependencies dependencies,
       KeyValueStore store,
       RpcServer server,
-      Leader.Factory leaderFactory) {
-    return new MetadataService(dependencies, store, server, leaderFactory);
+      LeaderServices.Factory servicesFactory) {
+    return new MetadataService(dependencies, store, server, servicesFactory);
   }
 }

@@ -10,7 +10,7 @@ import io.chainfs.metadata.message.Caller;
 import io.chainfs.metadata.message.Command;
 import io.chainfs.metadata.state.namespace.Namespace;
 import io.chainfs.metadata.state.namespace.Permissions;
-import io.chainfs.metadata.state.namespace.SubtreeCheck;
+import io.chainfs.metadata.state.namespace.SubtreePermissionScan;
 import io.chainfs.metadata.state.query.NamespaceReader.UsageReport;
 import io.chainfs.protocol.ChainFsException;
 import io.chainfs.protocol.Limits;
@@ -217,7 +217,8 @@ class PermissionsTest {
       fixture.applyCommand(Commands.createDirectories("/home/tree/" + index).setCaller(OWNER));
     }
     fixture.applyCommand(Commands.createDirectories("/home/tree/0/z/protected"));
-    SubtreeCheck check = fixture.state.getReader().createSubtreeCheck(OWNER, "/home/tree");
+    SubtreePermissionScan check =
+        fixture.state.getReader().createPermissionScan(OWNER, "/home/tree");
     assertThat(check.checkNextPage()).isFalse();
 
     fixture.applyCommand(Commands.createFile("/home/tree/0/a").setCaller(OWNER));

@@ -3,7 +3,7 @@ package io.chainfs.simulation.cluster;
 import com.google.protobuf.ByteString;
 import io.chainfs.config.Settings;
 import io.chainfs.metadata.kv.InMemoryKeyValueStore;
-import io.chainfs.metadata.leader.LeaderFactory;
+import io.chainfs.metadata.leader.LeaderServicesFactory;
 import io.chainfs.metadata.log.ReplicatedLog;
 import io.chainfs.metadata.log.SimulatedLogGroup;
 import io.chainfs.metadata.message.Command;
@@ -102,7 +102,7 @@ public final class MetadataHost extends SimulatedHost {
                 featureLevels),
             getStore(),
             server,
-            new LeaderFactory(settings, meters));
+            new LeaderServicesFactory(settings, meters));
     service.start();
     server.register(
         GroupMethods.GET_MEMBER_STATUS,

@@ -53,7 +53,7 @@ public final class History {
   }
 
   /** A restore may have shortened any file, so it fails the readers that have it open. */
-  public <T> CompletableFuture<T> excuseRestoreDuring(CompletableFuture<T> call) {
+  public <T> CompletableFuture<T> tolerateConcurrentRestore(CompletableFuture<T> call) {
     int previousCount = restoreCount;
     return call.exceptionallyCompose(
         error ->

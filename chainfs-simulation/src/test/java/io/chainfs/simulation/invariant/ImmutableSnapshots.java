@@ -89,7 +89,7 @@ public final class ImmutableSnapshots {
             .map(
                 file ->
                     history
-                        .excuseRestoreDuring(host.readFile(file.path))
+                        .tolerateConcurrentRestore(host.readFile(file.path))
                         .thenAccept(
                             content -> history.publish(unused -> checkContent(file, content))))
             .toArray(CompletableFuture<?>[]::new));

@@ -54,7 +54,7 @@ public final class Redundancy {
 
   /** Returns whether {@code fsck} succeeds, which must be true at its start or at its end. */
   public boolean checkFsck() {
-    boolean lackedHost = findBlockWithTooFewHosts().isPresent();
+    boolean hadTooFewHosts = findBlockWithTooFewHosts().isPresent();
     CheckFileRequest request = CheckFileRequest.newBuilder().setPath(path).build();
     boolean healthy =
         simulation
@@ -62,7 +62,7 @@ public final class Redundancy {
                     cluster.getDefaultClient().getClient().call(AdminMethods.CHECK_FILE, request))
                 .getProblemsCount()
             == 0;
-    if (healthy && lackedHost) {
+    if (healthy && hadTooFewHosts) {
       findBlockWithTooFewHosts().ifPresent(blockId -> reportViolation("fsck succeeded", blockId));
     }
     return healthy;

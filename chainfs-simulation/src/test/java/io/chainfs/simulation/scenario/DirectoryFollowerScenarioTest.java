@@ -51,7 +51,7 @@ class DirectoryFollowerScenarioTest {
         tree.injectFault(random);
       }
       if (random.nextInt(3) == 0) {
-        tree.followBriefly(random);
+        tree.followForShortInterval(random);
       }
     }
     List.copyOf(tree.writers.keySet()).forEach(tree::closeFile);
@@ -322,7 +322,7 @@ class DirectoryFollowerScenarioTest {
     }
 
     /** May stop the follower after any update. */
-    void followBriefly(Random random) {
+    void followForShortInterval(Random random) {
       for (int pollCount = random.nextInt(12); pollCount > 0; pollCount--) {
         for (LogUpdate update : pollUpdates(Duration.ofMillis(20))) {
           applyUpdate(update);

@@ -71,7 +71,7 @@ final class ContentActor extends Actor {
             call,
             () ->
                 call.operation() == NamespaceOperation.READ_FILE
-                    ? history.excuseRestoreDuring(calls.sendCall(call))
+                    ? history.tolerateConcurrentRestore(calls.sendCall(call))
                     : calls.sendCall(call))
         .thenAccept(
             error -> {

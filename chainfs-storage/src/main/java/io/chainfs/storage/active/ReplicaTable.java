@@ -173,7 +173,7 @@ public final class ReplicaTable {
    * new replica on another one. The bytes stay, and count again if no such pipeline commits.
    */
   public void requireWritableVolume(long replicaId) throws ChainFsException {
-    if (store.isStuckOnBlockedVolume(replicaId)) {
+    if (store.isMovableFromBlockedVolume(replicaId)) {
       reportDamage(replicaId);
       throw new ChainFsException(
           ErrorCode.DISK_FAILED,

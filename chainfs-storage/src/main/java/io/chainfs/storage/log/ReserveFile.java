@@ -27,7 +27,7 @@ final class ReserveFile {
         file.sync();
         directory.sync();
       }
-    } catch (ResourceExhaustedException filledMeanwhile) {
+    } catch (ResourceExhaustedException diskFull) {
       directory.delete(NAME);
     }
   }

@@ -108,8 +108,8 @@ final class PartitionSet {
     }
   }
 
-  /** See {@link ReplicaStore#isStuckOnBlockedVolume}. */
-  boolean isStuckOnBlockedVolume(long replicaId) {
+  /** See {@link ReplicaStore#isMovableFromBlockedVolume}. */
+  boolean isMovableFromBlockedVolume(long replicaId) {
     StoredReplica replica = index.get(replicaId);
     return replica != null
         && replica.getPartition().getVolume().isBlocked()

@@ -124,7 +124,7 @@ public interface ReplicaStore {
    * Returns whether the replica's file is on a volume that completes no writes, while another
    * volume could hold a new replica of its length.
    */
-  boolean isStuckOnBlockedVolume(long replicaId);
+  boolean isMovableFromBlockedVolume(long replicaId);
 
   /** Returns whether few more open replicas can be created. */
   boolean isOpenReplicaLimitNear();

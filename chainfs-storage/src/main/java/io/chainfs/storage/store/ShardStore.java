@@ -371,8 +371,8 @@ final class ShardStore implements ReplicaStore, SegmentedLog.Listener, StoredRep
   }
 
   @Override
-  public boolean isStuckOnBlockedVolume(long replicaId) {
-    return partitions.isStuckOnBlockedVolume(replicaId);
+  public boolean isMovableFromBlockedVolume(long replicaId) {
+    return partitions.isMovableFromBlockedVolume(replicaId);
   }
 
   @Override

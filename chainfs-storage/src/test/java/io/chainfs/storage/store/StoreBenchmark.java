@@ -215,7 +215,7 @@ public final class StoreBenchmark {
     }
     Replica log = logs[index];
     log.append(pattern, getPatternIndex(log, log.getLength()), RECORD_BYTES, false);
-    if (workload == Workload.TAILED && isReadHere(log) && (round + index) % 20 == 0) {
+    if (workload == Workload.TAILED && isReadLocally(log) && (round + index) % 20 == 0) {
       // A read that overlaps the deletion of its log fails.
       verifyReplica(log, Math.max(0, log.getDurableLength() - 20 * RECORD_BYTES));
     }
@@ -244,7 +244,7 @@ public final class StoreBenchmark {
 
   private CompletableFuture<Void> retireLog(Replica log) {
     CompletableFuture<Void> result = log.seal(log.getLength());
-    if (workload == Workload.READ_ONCE && isReadHere(log)) {
+    if (workload == Workload.READ_ONCE && isReadLocally(log)) {
       result = result.thenCompose(unused -> verifyReplica(log, 0));
     }
     return workload == Workload.KEPT
@@ -255,13 +255,13 @@ public final class StoreBenchmark {
   private CompletableFuture<Void> replayLogs() {
     return CompletableFuture.allOf(
         store.listOpenReplicas().stream()
-            .filter(StoreBenchmark::isReadHere)
+            .filter(StoreBenchmark::isReadLocally)
             .map(log -> verifyReplica(log, 0))
             .toArray(CompletableFuture<?>[]::new));
   }
 
   /** A reader uses one of a block's three replicas. */
-  private static boolean isReadHere(Replica log) {
+  private static boolean isReadLocally(Replica log) {
     return log.getReplicaId() % Limits.REPLICA_COUNT == 0;
   }
 

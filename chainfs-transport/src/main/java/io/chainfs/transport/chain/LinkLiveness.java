@@ -61,12 +61,12 @@ final class LinkLiveness {
   private boolean calibrated;
 
   /** The sum of the ticks since the last frame, or since the start of the wait for one. */
-  private long quietTickNanos;
+  private long idleTickNanos;
 
   /** Changes only when a frame arrives, so that one rule judges a whole quiet period. */
   private boolean fast;
 
-  /** On a fast link, the part of {@link #quietTickNanos} in which a stream has waited. */
+  /** On a fast link, the part of {@link #idleTickNanos} in which a stream has waited. */
   private long waitTickNanos;
 
   private boolean shortRoundTrip;
@@ -90,7 +90,7 @@ final class LinkLiveness {
   void startWatching() {
     if (!ticking && !stopped) {
       ticking = true;
-      quietTickNanos = 0;
+      idleTickNanos = 0;
       waitTickNanos = 0;
       cancelTimer();
       scheduleTick();
@@ -119,7 +119,7 @@ final class LinkLiveness {
               + (silent ? SILENCE_COST_NANOS : PING_COST_NANOS);
       updateMode(nowNanos);
     }
-    quietTickNanos = 0;
+    idleTickNanos = 0;
     waitTickNanos = 0;
     if (silent || !answered) {
       silent = false;
@@ -195,28 +195,28 @@ final class LinkLiveness {
   }
 
   private void runTick() {
-    long quietNanos = quietTickNanos;
-    quietTickNanos += getTickNanos();
+    long idleNanos = idleTickNanos;
+    idleTickNanos += getTickNanos();
     long waitNanos = waitTickNanos;
     waitTickNanos = fast && link.isAwaitingAck() ? waitNanos + FAST_TICK_NANOS : 0;
-    boolean quiet = quietNanos >= timeoutNanos;
-    if (quiet && !pingPending && !link.isAwaitingAck()) {
+    boolean idle = idleNanos >= timeoutNanos;
+    if (idle && !pingPending && !link.isAwaitingAck()) {
       ticking = false;
       timer = loop.schedule(Duration.ofNanos(IDLE_PING_NANOS), this::sendPing);
       return;
     }
     scheduleTick();
     if (!pingPending) {
-      if (quiet
+      if (idle
           || waitTickNanos > FAST_TIMEOUT_NANOS
           || loop.nanoTime() - pingNanos >= BUSY_PING_NANOS) {
         sendPing();
       }
-    } else if (quietNanos >= CLOSE_TIMEOUT_NANOS) {
+    } else if (idleNanos >= CLOSE_TIMEOUT_NANOS) {
       link.close();
     } else if (!silent
         && (waitNanos > FAST_TIMEOUT_NANOS
-            || quietNanos >= (calibrated ? timeoutNanos * 3 / 2 : FIRST_TIMEOUT_NANOS))) {
+            || idleNanos >= (calibrated ? timeoutNanos * 3 / 2 : FIRST_TIMEOUT_NANOS))) {
       silent = true;
       link.onLivenessChanged();
     }

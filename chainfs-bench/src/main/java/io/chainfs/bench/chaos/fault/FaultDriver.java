@@ -26,7 +26,7 @@ public final class FaultDriver {
   private final NodeController controller;
   private final ProxyNetwork network;
   private final Recorder recorder;
-  private final ReplicationCheck replication;
+  private final IncrementalFsck replication;
   private final FaultPlanner planner;
   private final long maxFaultMillis;
 
@@ -35,7 +35,7 @@ public final class FaultDriver {
       NodeController controller,
       ProxyNetwork network,
       Recorder recorder,
-      ReplicationCheck replication,
+      IncrementalFsck replication,
       FaultOptions options) {
     this.cluster = cluster;
     this.controller = controller;

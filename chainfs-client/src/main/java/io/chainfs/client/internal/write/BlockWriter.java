@@ -71,7 +71,7 @@ final class BlockWriter {
    */
   private final Set<Long> stalledStorageIds = new HashSet<>();
 
-  private @Nullable RecoveryTimeline recovery;
+  private @Nullable PipelineRecoveryTimeline recovery;
 
   BlockWriter(
       WriteContext context,
@@ -174,7 +174,7 @@ final class BlockWriter {
         boolean seal = first && demand.closing && committed.getStamp() == 0;
         PipelineStream opened = getStream();
         if (opened.getAckedLength() >= (seal ? length : resendLength)) {
-          enterPhase(RecoveryTimeline.Phase.COMMIT);
+          enterPhase(PipelineRecoveryTimeline.Phase.COMMIT);
           commitBlock(State.COMMITTING, opened.getPipeline(), opened.getAckedLength(), seal);
         }
       }
@@ -232,7 +232,7 @@ final class BlockWriter {
     }
     if (next.getState() == NextPipeline.State.IDLE) {
       failures.recordRequest(needed);
-      enterPhase(RecoveryTimeline.Phase.STAMP);
+      enterPhase(PipelineRecoveryTimeline.Phase.STAMP);
       next.requestPipeline();
     }
     if (!next.hasPipeline()) {
@@ -327,7 +327,7 @@ final class BlockWriter {
       enterState(State.ALLOCATING);
       return;
     }
-    enterPhase(RecoveryTimeline.Phase.DEFERRED);
+    enterPhase(PipelineRecoveryTimeline.Phase.DEFERRED);
     enterState(State.DEFERRED);
     context
         .loop()
@@ -403,14 +403,14 @@ final class BlockWriter {
   private void startRecovery(ChainFault fault) {
     if (recovery == null) {
       recovery =
-          new RecoveryTimeline(
+          new PipelineRecoveryTimeline(
               fault,
               fault.isPlanned() ? context.loop().nanoTime() : getStream().getWaitStartNanos());
     }
-    enterPhase(RecoveryTimeline.Phase.STAMP);
+    enterPhase(PipelineRecoveryTimeline.Phase.STAMP);
   }
 
-  private void enterPhase(RecoveryTimeline.Phase phase) {
+  private void enterPhase(PipelineRecoveryTimeline.Phase phase) {
     if (recovery != null) {
       recovery.enterPhase(phase, context.loop().nanoTime());
     }

@@ -1,6 +1,6 @@
 package io.chainfs.client.internal.write;
 
-import io.chainfs.client.internal.write.RecoveryTimeline.Phase;
+import io.chainfs.client.internal.write.PipelineRecoveryTimeline.Phase;
 import io.chainfs.protocol.message.Pipeline;
 import java.time.Duration;
 import java.util.Map;

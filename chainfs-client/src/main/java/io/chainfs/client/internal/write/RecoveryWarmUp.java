@@ -57,7 +57,7 @@ public final class RecoveryWarmUp {
     suspects.fillRequest(request, silence);
     ByteString unused = request.build().toByteString();
     suspects.removeMembers(replacement);
-    RecoveryTimeline timeline = new RecoveryTimeline(silence, 0);
+    PipelineRecoveryTimeline timeline = new PipelineRecoveryTimeline(silence, 0);
     timeline.startAttempt(0);
     return timeline.finish(replacement, 0).orElseThrow();
   }

@@ -3,7 +3,7 @@ package io.chainfs.metadata.leader.admin;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.MessageLite;
 import io.chainfs.metadata.leader.call.NodeClient;
-import io.chainfs.metadata.leader.health.HistoryCheck;
+import io.chainfs.metadata.leader.health.HistoryVerifier;
 import io.chainfs.metadata.leader.health.LivenessMonitor;
 import io.chainfs.metadata.leader.health.Node;
 import io.chainfs.metadata.leader.health.NodeRegistry;
@@ -83,7 +83,7 @@ public final class AdminService {
     this.reporter = reporter;
   }
 
-  public void registerHandlers(HistoryCheck history) {
+  public void registerHandlers(HistoryVerifier history) {
     registerQuery(AdminMethods.GET_CLUSTER_SUMMARY, (peer, request) -> reporter.summarizeCluster());
     registerAsyncQuery(
         AdminMethods.LIST_NODES,

@@ -35,7 +35,7 @@ public final class MembershipService {
   private final LivenessMonitor liveness;
   private final SequenceRecorder sequences;
   private final HealthMonitor health;
-  private final HistoryCheck history;
+  private final HistoryVerifier history;
   private final Predicate<Node> needsRegistration;
   private final long defaultBlockSize;
   private final int reservePercent;
@@ -45,7 +45,7 @@ public final class MembershipService {
       NodeRegistry registry,
       LivenessMonitor liveness,
       HealthMonitor health,
-      HistoryCheck history,
+      HistoryVerifier history,
       Predicate<Node> needsRegistration,
       Settings settings) {
     this.runtime = runtime;

@@ -5,7 +5,7 @@ import io.chainfs.metadata.leader.node.NodeStatus;
 import io.chainfs.metadata.leader.node.NodeStatusTable;
 import io.chainfs.metadata.leader.runtime.JobRuntime;
 import io.chainfs.metadata.leader.runtime.LeaderRuntime;
-import io.chainfs.metadata.service.context.ManagementContext;
+import io.chainfs.metadata.service.context.ManagementLoopContext;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -16,7 +16,7 @@ import java.util.function.Consumer;
  */
 public final class NodeMirror implements NodeRegistry.Listener {
   private final LeaderRuntime runtime;
-  private final ManagementContext management;
+  private final ManagementLoopContext management;
   private final NodeRegistry source;
   private final LivenessMonitor liveness;
   private final NodeStatusTable statuses;

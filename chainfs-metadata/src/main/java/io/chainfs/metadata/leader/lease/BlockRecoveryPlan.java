@@ -230,7 +230,7 @@ final class BlockRecoveryPlan {
     }
     return CompletableFuture.allOf(copies.toArray(CompletableFuture<?>[]::new))
         .exceptionallyCompose(
-            error -> CompletableFuture.failedFuture(addRemedy(ChainFsException.from(error))))
+            error -> CompletableFuture.failedFuture(addOperatorHint(ChainFsException.from(error))))
         .thenCompose(
             copied ->
                 fence.hasReturnedMember(decision)
@@ -243,7 +243,7 @@ final class BlockRecoveryPlan {
   }
 
   /** Only an operator can decide that the bytes which a damaged member alone had were unflushed. */
-  private ChainFsException addRemedy(ChainFsException error) {
+  private ChainFsException addOperatorHint(ChainFsException error) {
     if (error.getCode() != ErrorCode.CHECKSUM_MISMATCH || !decision.usesDamagedMembers()) {
       return error;
     }

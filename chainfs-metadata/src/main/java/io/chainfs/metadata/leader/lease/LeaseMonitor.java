@@ -2,7 +2,7 @@ package io.chainfs.metadata.leader.lease;
 
 import static java.util.Objects.requireNonNull;
 
-import io.chainfs.metadata.leader.health.HistoryCheck;
+import io.chainfs.metadata.leader.health.HistoryVerifier;
 import io.chainfs.metadata.leader.runtime.JobRuntime;
 import io.chainfs.metadata.leader.runtime.LeaderEvent;
 import io.chainfs.metadata.leader.runtime.LeaderRuntime;
@@ -57,7 +57,7 @@ public final class LeaseMonitor {
     runtime.schedulePeriodic(JobRuntime.TICK_INTERVAL, this::expireLeases);
   }
 
-  public void registerHandlers(HistoryCheck history) {
+  public void registerHandlers(HistoryVerifier history) {
     runtime
         .getContext()
         .register(
@@ -89,7 +89,7 @@ public final class LeaseMonitor {
   }
 
   private CompletableFuture<RenewLeasesResponse> handleRenewal(
-      PeerIdentity peer, RenewLeasesRequest request, HistoryCheck history) {
+      PeerIdentity peer, RenewLeasesRequest request, HistoryVerifier history) {
     Caller caller = Permissions.createCaller(peer);
     reports.recordRenewal(
         request,

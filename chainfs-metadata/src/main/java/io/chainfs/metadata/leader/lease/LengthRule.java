@@ -56,7 +56,9 @@ final class LengthRule {
   static Decision decide(FenceEvidence evidence) {
     List<Member> answers = selectAnswers(evidence);
     List<Member> awaitedMembers =
-        evidence.members().stream().filter(member -> mayHoldMore(member, answers)).toList();
+        evidence.members().stream()
+            .filter(member -> mayHaveLongerReplica(member, answers))
+            .toList();
     if (answers.isEmpty()) {
       return new Waiting(Reason.NO_ANSWER, awaitedMembers);
     }
@@ -90,7 +92,7 @@ final class LengthRule {
 
   private static List<Member> selectAnswers(FenceEvidence evidence) {
     List<Member> intact = evidence.listMembers(Status.INTACT);
-    List<Member> damaged = cutToCertainLength(evidence.listMembers(Status.DAMAGED));
+    List<Member> damaged = truncateToCertainLength(evidence.listMembers(Status.DAMAGED));
     long damagedLength = damaged.stream().mapToLong(Member::length).max().orElse(0);
     // A running check may find another member with the chunks that these lack.
     boolean needsDamaged =
@@ -101,7 +103,7 @@ final class LengthRule {
   }
 
   /** The shortest certain length suffices, and later bytes may have no intact copy. */
-  private static List<Member> cutToCertainLength(List<Member> damaged) {
+  private static List<Member> truncateToCertainLength(List<Member> damaged) {
     List<Member> certain = damaged.stream().filter(Member::certain).toList();
     if (certain.isEmpty()) {
       return damaged;
@@ -119,7 +121,7 @@ final class LengthRule {
         .toList();
   }
 
-  private static boolean mayHoldMore(Member member, List<Member> answers) {
+  private static boolean mayHaveLongerReplica(Member member, List<Member> answers) {
     return switch (member.status()) {
       case PENDING, CHECKING, SILENT -> true;
       case SEALED_UNFENCED ->

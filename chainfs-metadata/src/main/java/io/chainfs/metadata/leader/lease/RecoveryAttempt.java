@@ -184,7 +184,7 @@ final class RecoveryAttempt implements BlockRecoveryPlan.CopyListener {
       return;
     }
     if (plans.stream().noneMatch(BlockRecoveryPlan::hasSlowCopy)
-        || wouldRepeatCopies(plans, targets)) {
+        || hasUnchangedCopyPlan(plans, targets)) {
       runtime.schedule(MAX_POLL_INTERVAL, () -> abandonSlowCopies(plans));
       return;
     }
@@ -197,7 +197,7 @@ final class RecoveryAttempt implements BlockRecoveryPlan.CopyListener {
   }
 
   /** Returns whether the next attempt could only copy the same bytes to the same targets. */
-  private boolean wouldRepeatCopies(List<BlockRecoveryPlan> plans, List<Node> targets) {
+  private boolean hasUnchangedCopyPlan(List<BlockRecoveryPlan> plans, List<Node> targets) {
     if (abandonedCopyCount == 0) {
       return plans.stream()
           .noneMatch(plan -> plan.hasShorterSafeLength() || plan.hasAlternativeTarget(List.of()));

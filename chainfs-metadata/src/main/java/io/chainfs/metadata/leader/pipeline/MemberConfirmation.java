@@ -29,7 +29,7 @@ public final class MemberConfirmation {
   }
 
   /** Only the answer to a new query confirms. */
-  public CompletableFuture<Boolean> queryLength(
+  public CompletableFuture<Boolean> confirmLength(
       BlockRecord block, ReplicaRecord member, long length) {
     Node node = registry.getNode(member);
     if (!node.isReachable() && !node.isRunningButUnreachable()) {
@@ -50,14 +50,14 @@ public final class MemberConfirmation {
   }
 
   /**
-   * Like {@link #queryLength}, but gives false for a node with a hung disk, which answers from
+   * Like {@link #confirmLength}, but gives false for a node with a hung disk, which answers from
    * memory, and for an unreachable node that another can replace.
    */
-  public CompletableFuture<Boolean> queryStoredLength(
+  public CompletableFuture<Boolean> confirmDurableLength(
       BlockRecord block, ReplicaRecord member, long length) {
     Node node = registry.getNode(member);
     return node.hasHungDisk() || (!node.isReachable() && !registry.needsRelay(node))
         ? CompletableFuture.completedFuture(false)
-        : queryLength(block, member, length);
+        : confirmLength(block, member, length);
   }
 }

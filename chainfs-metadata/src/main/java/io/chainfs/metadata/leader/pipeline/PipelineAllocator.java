@@ -29,7 +29,7 @@ public final class PipelineAllocator {
   private final NodeRegistry registry;
   private final ChainPlanner planner;
   private final StandbyManager standbys;
-  private final SuspicionCheck suspicions;
+  private final SuspicionProber suspicions;
   private final BulkMoves bulkMoves;
 
   public PipelineAllocator(
@@ -37,7 +37,7 @@ public final class PipelineAllocator {
       NodeRegistry registry,
       ChainPlanner planner,
       StandbyManager standbys,
-      SuspicionCheck suspicions) {
+      SuspicionProber suspicions) {
     this.runtime = runtime;
     this.registry = registry;
     this.planner = planner;

@@ -155,7 +155,7 @@ public final class ChainPlanner {
   }
 
   /** Returns whether the promotion of a standby on {@code node} could leave a chain in one rack. */
-  public boolean crowdsRack(List<Node> members, Node node) {
+  public boolean risksSingleRackChain(List<Node> members, Node node) {
     return registry.hasSeveralRacks() && ReplacementSelector.countRackPeers(members, node) > 1;
   }
 

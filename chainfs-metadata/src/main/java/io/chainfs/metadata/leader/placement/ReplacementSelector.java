@@ -114,10 +114,10 @@ final class ReplacementSelector {
   /** A second rack outranks the copy that the standby saves, but a third one does not. */
   void addStandby(List<Node> chain, Node standby, Predicate<Node> eligible) {
     if (!registry.hasSeveralRacks()
-        || !fillsOneRack(chain, standby)
+        || !formsSingleRackChain(chain, standby)
         || selector.findRandomNode(
                 node ->
-                    !fillsOneRack(chain, node)
+                    !formsSingleRackChain(chain, node)
                         && !NodeSelector.sharesHost(chain, node)
                         && eligible.test(node))
             == null) {
@@ -135,14 +135,16 @@ final class ReplacementSelector {
       selector.extendChain(
           chain,
           eligible.and(
-              node -> !NodeSelector.sharesRack(failedRacks, node) && !fillsOneRack(chain, node)),
+              node ->
+                  !NodeSelector.sharesRack(failedRacks, node)
+                      && !formsSingleRackChain(chain, node)),
           finder);
     }
     selector.extendChain(chain, eligible, finder);
   }
 
   /** A second rack outranks a guess that the racks have failed. */
-  private static boolean fillsOneRack(List<Node> chain, Node node) {
+  private static boolean formsSingleRackChain(List<Node> chain, Node node) {
     return chain.size() == Limits.REPLICA_COUNT - 1
         && chain.stream().allMatch(member -> member.getRack().equals(node.getRack()));
   }

@@ -50,7 +50,7 @@ public final class AcceptanceService {
     CompletableFuture<Void> check =
         request.getAcceptDataLoss()
             ? CompletableFuture.completedFuture(null)
-            : new LastReplicaCheck(runtime, registry, waitingNodes, change).run();
+            : new LastReplicaVerifier(runtime, registry, waitingNodes, change).run();
     CompletableFuture<Empty> call =
         check
             .thenCompose(checked -> waitingNodes.acceptChange(request.getChangeId()))

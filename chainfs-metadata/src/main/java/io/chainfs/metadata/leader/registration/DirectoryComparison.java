@@ -115,7 +115,7 @@ record DirectoryComparison(
   }
 
   /** Returns whether the node is known to lack a recorded volume or journal record. */
-  private boolean lacksData() {
+  private boolean isDataMissing() {
     return hasOldJournal()
         || request.getVolumeMissing()
         || !displacedNodes.isEmpty()
@@ -126,7 +126,7 @@ record DirectoryComparison(
 
   /** A missing mount leaves the configured paths equal, so it never passes for a move. */
   boolean isMoved() {
-    return !lacksData()
+    return !isDataMissing()
         && Collections.disjoint(record.getDirectoriesList(), request.getDirectoriesList());
   }
 

@@ -3,7 +3,7 @@ package io.chainfs.metadata.leader.registration;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
-import io.chainfs.metadata.leader.health.HistoryCheck;
+import io.chainfs.metadata.leader.health.HistoryVerifier;
 import io.chainfs.metadata.leader.health.LivenessMonitor;
 import io.chainfs.metadata.leader.health.MembershipService;
 import io.chainfs.metadata.leader.health.Node;
@@ -47,19 +47,19 @@ public final class RegistrationService {
   private final LeaderContext context;
   private final NodeRegistry registry;
   private final LivenessMonitor liveness;
-  private final HistoryCheck history;
+  private final HistoryVerifier history;
   private final MembershipService membership;
   private final WaitingNodes waitingNodes;
-  private final SharedMachineCheck machines;
+  private final SharedMachineValidator machines;
 
   public RegistrationService(
       LeaderRuntime runtime,
       NodeRegistry registry,
       LivenessMonitor liveness,
-      HistoryCheck history,
+      HistoryVerifier history,
       MembershipService membership,
       WaitingNodes waitingNodes,
-      SharedMachineCheck machines) {
+      SharedMachineValidator machines) {
     this.runtime = runtime;
     this.registry = registry;
     this.liveness = liveness;

@@ -54,22 +54,22 @@ public final class BlockAssessment {
         holders.add(new Holder(replica, node, ReplicaStatus.of(replica, node)));
       }
     }
-    Predicate<Holder> staying =
+    Predicate<Holder> remaining =
         holder ->
             !holder.node().isDecommissioning()
                 && !vacatedStorageIds.contains(holder.node().getStorageId());
     expectedNodes =
         PlacementRules.selectHolders(
-            listNodes(staying.and(holder -> holder.status().isExpected())));
+            listNodes(remaining.and(holder -> holder.status().isExpected())));
     needsOtherRack = PlacementRules.needsOtherRack(nodes, block, expectedNodes);
     List<NodeView> availableNodes =
         PlacementRules.selectHolders(
-            listNodes(staying.and(holder -> holder.status() == ReplicaStatus.AVAILABLE)));
+            listNodes(remaining.and(holder -> holder.status() == ReplicaStatus.AVAILABLE)));
     // Three in one rack would displace the replica that another rack has or is about to get.
-    boolean lacksRack =
+    boolean missingSecondRack =
         PlacementRules.countRacks(availableNodes) == 1
             && (needsOtherRack || PlacementRules.countRacks(expectedNodes) > 1);
-    durableNodes = lacksRack ? PlacementRules.limitToTwo(availableNodes) : availableNodes;
+    durableNodes = missingSecondRack ? PlacementRules.limitToTwo(availableNodes) : availableNodes;
   }
 
   public BlockRecord getBlock() {

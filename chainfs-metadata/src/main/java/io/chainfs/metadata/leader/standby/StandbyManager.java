@@ -252,9 +252,12 @@ public final class StandbyManager implements NodeRegistry.Listener {
       replaceStandby(tracked, block, other -> !other.equals(node), mustLeave);
     } else if (block.hasDemoted() && tracked.answered) {
       proposeChange(tracked, createCommand(block).setKeepStandby(true));
-    } else if (block.hasStandby() && planner.crowdsRack(members, node)) {
+    } else if (block.hasStandby() && planner.risksSingleRackChain(members, node)) {
       replaceStandby(
-          tracked, block, other -> !planner.crowdsRack(members, other), /* mustLeave= */ false);
+          tracked,
+          block,
+          other -> !planner.risksSingleRackChain(members, other),
+          /* mustLeave= */ false);
     }
     // After an outage, the commit of the next pipeline would discard the call's result.
     if (!tracked.proposing

@@ -84,7 +84,7 @@ final class ElectionStarter {
 
   /** Returns whether a majority misses the leader, and {@code own} has the latest log among it. */
   static boolean isSelected(PeerState own, List<PeerState> answers) {
-    List<PeerState> supporters =
+    List<PeerState> eligibleVoters =
         answers.stream()
             .filter(
                 peer ->
@@ -96,7 +96,7 @@ final class ElectionStarter {
             own,
             id ->
                 id.equals(own.getMemberId())
-                    || supporters.stream().anyMatch(peer -> peer.getMemberId().equals(id)))
-        && supporters.stream().allMatch(peer -> CANDIDATE_ORDER.compare(peer, own) < 0);
+                    || eligibleVoters.stream().anyMatch(peer -> peer.getMemberId().equals(id)))
+        && eligibleVoters.stream().allMatch(peer -> CANDIDATE_ORDER.compare(peer, own) < 0);
   }
 }

@@ -227,16 +227,16 @@ final class MemberLifecycle {
       announceMember(node);
       Set<String> callerAddresses = new TreeSet<>();
       announcedAddresses.drainTo(callerAddresses);
-      WitnessCheck.Result result =
-          WitnessCheck.run(
+      RestartVerifier.Result result =
+          RestartVerifier.run(
               context,
               describeNode(node, witnessAddresses),
               context.getPeerAddresses(knownVoters),
               callerAddresses);
-      if (result instanceof WitnessCheck.Rejected rejected) {
+      if (result instanceof RestartVerifier.Rejected rejected) {
         return rejected.reason();
       }
-      if (result instanceof WitnessCheck.Admitted admitted) {
+      if (result instanceof RestartVerifier.Admitted admitted) {
         LOG.info(
             "Member {} passed the witness check with {}",
             node.getIdentity().memberId(),
@@ -249,7 +249,7 @@ final class MemberLifecycle {
         log.scheduleLeadershipUpdate();
         return null;
       }
-      if (!waitFor(((WitnessCheck.Undecided) result).reason())) {
+      if (!waitFor(((RestartVerifier.Undecided) result).reason())) {
         return null;
       }
     }
@@ -292,7 +292,7 @@ final class MemberLifecycle {
         // Another change may add it again while they are asked.
         if (promoted
             && !node.isInNewestConfiguration()
-            && WitnessCheck.isRemoved(
+            && RestartVerifier.isRemoved(
                 context.peerClient(),
                 describeNode(node, List.of()),
                 context.getPeerAddresses(node.getVoters()))
@@ -325,7 +325,7 @@ final class MemberLifecycle {
   }
 
   private void announceMember(RaftNode node) {
-    if (!node.knowsLeader() && announcement.isDone()) {
+    if (!node.hasKnownLeader() && announcement.isDone()) {
       announcement = context.peerClient().announceMember(getOwnPeer(node), node.getVoters());
     }
   }
@@ -340,8 +340,8 @@ final class MemberLifecycle {
   private void requestPromotion(RaftNode node) throws IOException {
     // A promotion deletes the earlier IDs, and a damaged one has not had a witness check.
     long predecessorIndex = directory.findPredecessorIndex(node.getIdentity());
-    if (predecessorIndex > 0 && !node.knowsLeader()) {
-      WitnessCheck.checkPredecessor(
+    if (predecessorIndex > 0 && !node.hasKnownLeader()) {
+      RestartVerifier.checkPredecessor(
           context.peerClient(),
           describeIdentity(node.getIdentity()).build(),
           context.getPeerAddresses(knownVoters),

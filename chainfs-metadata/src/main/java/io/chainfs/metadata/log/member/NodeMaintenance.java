@@ -35,7 +35,7 @@ final class NodeMaintenance {
   private final RatisLog log;
   private final RaftNode node;
   private final SnapshotScrubber scrubber;
-  private final DivergenceCheck divergenceCheck;
+  private final DivergenceMonitor divergenceMonitor;
   private final long snapshotThresholdBytes;
   private volatile List<String> witnessAddresses;
   private long witnessRefreshNanos = System.nanoTime();
@@ -54,8 +54,8 @@ final class NodeMaintenance {
     this.context = context;
     this.node = node;
     scrubber = new SnapshotScrubber(node.getSnapshots());
-    divergenceCheck =
-        new DivergenceCheck(context.peerClient(), context.directory().getStore(), node);
+    divergenceMonitor =
+        new DivergenceMonitor(context.peerClient(), context.directory().getStore(), node);
     log = context.log();
     snapshotThresholdBytes = context.settings().get(GroupSettings.SNAPSHOT_LOG_SIZE);
     purgeableIndex = node.getSnapshots().getLatest().getIndex();
@@ -96,7 +96,7 @@ final class NodeMaintenance {
     recordClusterUuid();
     context.directory().getCopyMarker().store();
     scrubber.verifyNextChunk();
-    divergenceCheck.advanceRound();
+    divergenceMonitor.advanceRound();
     node.getAcknowledgments().throwFailure();
   }
 
@@ -145,6 +145,6 @@ final class NodeMaintenance {
     for (String address : context.queryState(ClusterView::getWitnessAddresses)) {
       addressesByHash.put(UUID.nameUUIDFromBytes(address.getBytes(UTF_8)), address);
     }
-    return addressesByHash.values().stream().limit(WitnessCheck.MAX_WITNESS_COUNT).toList();
+    return addressesByHash.values().stream().limit(RestartVerifier.MAX_WITNESS_COUNT).toList();
   }
 }

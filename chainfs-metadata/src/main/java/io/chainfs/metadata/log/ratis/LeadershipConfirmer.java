@@ -32,7 +32,7 @@ final class LeadershipConfirmer {
   private record Round(
       List<GroupPeer> voters,
       List<GroupPeer> previousVoters,
-      Set<String> askedIds,
+      Set<String> queriedIds,
       Set<String> confirmedIds,
       Set<String> failedIds,
       List<CompletableFuture<Void>> waiters) {
@@ -124,8 +124,8 @@ final class LeadershipConfirmer {
     boolean failed =
         !node.isLeaderOfTerm(term) || !current.hasMajority(id -> !current.failedIds().contains(id));
     if (!failed && !current.hasMajority(current.confirmedIds()::contains)) {
-      current.voters().forEach(peer -> askPeer(current, peer));
-      current.previousVoters().forEach(peer -> askPeer(current, peer));
+      current.voters().forEach(peer -> queryPeer(current, peer));
+      current.previousVoters().forEach(peer -> queryPeer(current, peer));
       return;
     }
     round = null;
@@ -137,22 +137,22 @@ final class LeadershipConfirmer {
     }
   }
 
-  private void askPeer(Round askingRound, GroupPeer peer) {
+  private void queryPeer(Round queryRound, GroupPeer peer) {
     String memberId = peer.getMemberId();
-    if (askingRound.askedIds().contains(memberId) || !busyIds.add(memberId)) {
+    if (queryRound.queriedIds().contains(memberId) || !busyIds.add(memberId)) {
       return;
     }
-    askingRound.askedIds().add(memberId);
+    queryRound.queriedIds().add(memberId);
     queryTerm(peer)
         .whenComplete(
             (answer, error) -> {
               if (error == null
                   && answer.getTerm() <= term
                   && !store.getDigests().conflictsWith(answer.getDigest())) {
-                askingRound.confirmedIds().add(memberId);
+                queryRound.confirmedIds().add(memberId);
                 releasePeer(memberId);
               } else {
-                askingRound.failedIds().add(memberId);
+                queryRound.failedIds().add(memberId);
                 loop.schedule(FAILURE_BACKOFF, () -> releasePeer(memberId));
                 advanceRound();
               }

@@ -274,7 +274,7 @@ public final class RaftNode implements AutoCloseable {
     return getInfo().isLeader();
   }
 
-  public boolean knowsLeader() {
+  public boolean hasKnownLeader() {
     return getInfo().getLeaderId() != null;
   }
 

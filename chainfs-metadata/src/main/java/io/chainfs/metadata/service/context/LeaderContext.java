@@ -15,14 +15,15 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * What a {@link Leader} may use during one leadership, on the event loop. When the leadership ends,
- * the leader is closed first; then pending and later futures fail with {@code NOT_LEADER}.
+ * What a {@link LeaderServices} may use during one leadership, on the event loop. When the
+ * leadership ends, the leader is closed first; then pending and later futures fail with {@code
+ * NOT_LEADER}.
  */
 public interface LeaderContext extends JobContext {
   @Override
   StateView getView();
 
-  ManagementContext getManagement();
+  ManagementLoopContext getManagement();
 
   MeterRegistry getMeterRegistry();
 

@@ -8,8 +8,8 @@ import io.chainfs.metadata.message.CommandResult;
 import io.chainfs.metadata.message.OpenFile;
 import io.chainfs.metadata.message.StartRecoveryCommand;
 import io.chainfs.metadata.message.UnfencedDeletion;
-import io.chainfs.metadata.service.context.Leader;
-import io.chainfs.metadata.service.context.LeadershipContext;
+import io.chainfs.metadata.service.context.LeaderServices;
+import io.chainfs.metadata.service.context.ServingLoopContext;
 import io.chainfs.metadata.service.runtime.RequestClass;
 import io.chainfs.metadata.state.MetadataState;
 import io.chainfs.metadata.state.deletion.UnfencedDeletions;
@@ -31,14 +31,14 @@ public final class WriterFencer {
   private static final int PAGE_SIZE = 256;
   private static final Duration RETRY_DELAY = Duration.ofMillis(100);
 
-  private final LeadershipContext context;
+  private final ServingLoopContext context;
   private final MetadataState state;
-  private final Leader leader;
+  private final LeaderServices leader;
 
   /** The next or running attempt for each deletion ID, or the one that has succeeded. */
   private final Map<Long, CompletableFuture<Void>> attempts = new HashMap<>();
 
-  public WriterFencer(LeadershipContext context, MetadataState state, Leader leader) {
+  public WriterFencer(ServingLoopContext context, MetadataState state, LeaderServices leader) {
     this.context = context;
     this.state = state;
     this.leader = leader;

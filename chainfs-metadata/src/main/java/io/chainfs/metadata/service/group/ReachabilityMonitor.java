@@ -4,7 +4,7 @@ import io.chainfs.metadata.log.ReplicatedLog;
 import io.chainfs.metadata.message.NodeAddresses;
 import io.chainfs.metadata.message.NodeRecord;
 import io.chainfs.metadata.rpc.ServiceMethods;
-import io.chainfs.metadata.service.context.LeadershipContext;
+import io.chainfs.metadata.service.context.ServingLoopContext;
 import io.chainfs.protocol.Limits;
 import io.chainfs.transport.EventLoop;
 import java.time.Duration;
@@ -33,14 +33,14 @@ public final class ReachabilityMonitor {
   private static final int ORDINARY_ROUND_COUNT = 60;
 
   private final ReplicatedLog log;
-  private final LeadershipContext context;
+  private final ServingLoopContext context;
   private final EventLoop loop;
   private final NodeProber prober;
 
   /** The consecutive rounds in which a follower has reached more nodes. */
   private int deficitRoundCount;
 
-  public ReachabilityMonitor(ReplicatedLog log, LeadershipContext context) {
+  public ReachabilityMonitor(ReplicatedLog log, ServingLoopContext context) {
     this.log = log;
     this.context = context;
     loop = context.getEventLoop();

@@ -1,6 +1,6 @@
 package io.chainfs.metadata.service.group;
 
-import io.chainfs.metadata.service.context.LeadershipContext;
+import io.chainfs.metadata.service.context.ServingLoopContext;
 import io.chainfs.metadata.service.runtime.RequestClass;
 import io.chainfs.metadata.service.runtime.ServiceDependencies;
 import io.chainfs.protocol.ChainFsException;
@@ -16,10 +16,10 @@ import java.util.concurrent.CompletableFuture;
 /** Reports the servers' feature levels, and commits a level once all of them support it. */
 public final class UpgradeHandler {
 
-  private final LeadershipContext context;
+  private final ServingLoopContext context;
   private final ServiceDependencies dependencies;
 
-  public UpgradeHandler(LeadershipContext context, ServiceDependencies dependencies) {
+  public UpgradeHandler(ServingLoopContext context, ServiceDependencies dependencies) {
     this.context = context;
     this.dependencies = dependencies;
   }

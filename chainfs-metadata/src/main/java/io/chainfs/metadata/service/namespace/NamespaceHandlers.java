@@ -12,8 +12,8 @@ import io.chainfs.metadata.message.CommandResult;
 import io.chainfs.metadata.message.CreateCommand;
 import io.chainfs.metadata.message.OpenFile;
 import io.chainfs.metadata.message.StateSummary;
-import io.chainfs.metadata.service.context.Leader;
-import io.chainfs.metadata.service.context.LeadershipContext;
+import io.chainfs.metadata.service.context.LeaderServices;
+import io.chainfs.metadata.service.context.ServingLoopContext;
 import io.chainfs.metadata.service.runtime.RequestClass;
 import io.chainfs.metadata.service.runtime.ServiceSettings;
 import io.chainfs.metadata.state.MetadataState;
@@ -59,23 +59,23 @@ public final class NamespaceHandlers {
     R run(Caller caller, Q request) throws ChainFsException;
   }
 
-  private final LeadershipContext context;
+  private final ServingLoopContext context;
   private final MetadataState state;
-  private final Leader leader;
+  private final LeaderServices leader;
   private final QueryBatcher queryBatcher;
   private final SubtreeGuard subtreeGuard;
-  private final MemberCheck memberCheck;
+  private final ChainMemberVerifier memberVerifier;
   private final TruncationDelay truncationDelay;
   private final long defaultBlockSize;
   private @Nullable BlockTokens tokens;
 
-  public NamespaceHandlers(LeadershipContext context, MetadataState state, Leader leader) {
+  public NamespaceHandlers(ServingLoopContext context, MetadataState state, LeaderServices leader) {
     this.context = context;
     this.state = state;
     this.leader = leader;
     this.queryBatcher = new QueryBatcher(context, state.getPrefetcher());
     this.subtreeGuard = new SubtreeGuard(context, state.getReader());
-    this.memberCheck = new MemberCheck(context, state, leader);
+    this.memberVerifier = new ChainMemberVerifier(context, state, leader);
     this.truncationDelay = new TruncationDelay(context.getEventLoop());
     this.defaultBlockSize = context.getSettings().get(ServiceSettings.BLOCK_SIZE);
   }
@@ -369,7 +369,7 @@ public final class NamespaceHandlers {
     Caller caller = Permissions.createCaller(peer);
     BlockRecord block =
         request.hasEarly() || request.hasFinalSilence()
-            ? memberCheck.findBlock(caller, request.getHandle(), request.getBlockIndex())
+            ? memberVerifier.findBlock(caller, request.getHandle(), request.getBlockIndex())
             : null;
     return (block == null
             ? CompletableFuture.completedFuture(Optional.of(request))
@@ -378,7 +378,7 @@ public final class NamespaceHandlers {
             checked ->
                 checked.isEmpty()
                     ? declineSuspicion()
-                    : memberCheck
+                    : memberVerifier
                         .checkAllocation(caller, checked.get())
                         .thenCompose(confirmed -> allocatePipeline(peer, confirmed)));
   }
@@ -441,7 +441,7 @@ public final class NamespaceHandlers {
                 request.toBuilder().clearCall().clearSurvivorsSuffice().clearConfirmMembers());
     RequestClass requestClass =
         request.getCloseFile() ? RequestClass.NAMESPACE : RequestClass.RECOVERY;
-    return memberCheck
+    return memberVerifier
         .checkCommit(command, request)
         .thenCompose(checked -> context.propose(checked, requestClass))
         .thenApply(result -> Empty.getDefaultInstance());
@@ -481,7 +481,7 @@ public final class NamespaceHandlers {
     if (request.getTrashReplaced() && isTrashDisabled()) {
       command.getRenameBuilder().clearTrashReplaced().setOverwrite(true);
     }
-    return state.getReader().needsSubtreeCheck(command.getCaller(), request)
+    return state.getReader().needsPermissionScan(command.getCaller(), request)
         ? subtreeGuard
             .proposeAfterCheck(command.setSubtreeChecked(true).build(), request.getSource())
             .thenApply(result -> Empty.getDefaultInstance())

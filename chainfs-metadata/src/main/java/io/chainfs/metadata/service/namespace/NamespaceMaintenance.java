@@ -7,7 +7,7 @@ import io.chainfs.metadata.message.CommandResult;
 import io.chainfs.metadata.message.ExpireEventsCommand;
 import io.chainfs.metadata.message.ExpireFilesCommand;
 import io.chainfs.metadata.message.ExpireTrashCommand;
-import io.chainfs.metadata.service.context.LeadershipContext;
+import io.chainfs.metadata.service.context.ServingLoopContext;
 import io.chainfs.metadata.service.runtime.RequestClass;
 import io.chainfs.metadata.service.runtime.ServiceSettings;
 import io.chainfs.metadata.state.StateView;
@@ -36,7 +36,7 @@ public final class NamespaceMaintenance {
   /** Two intervals stay below the most that one log entry adds to the state's clock. */
   private static final Duration CLOCK_CHECK_INTERVAL = Duration.ofSeconds(25);
 
-  private final LeadershipContext context;
+  private final ServingLoopContext context;
   private final NamespaceReader reader;
   private final Duration interval;
   private final Duration trashRetention;
@@ -47,7 +47,7 @@ public final class NamespaceMaintenance {
   private boolean closed;
 
   public NamespaceMaintenance(
-      LeadershipContext context, NamespaceReader reader, EventLog events, ObjectReader objects) {
+      ServingLoopContext context, NamespaceReader reader, EventLog events, ObjectReader objects) {
     this.context = context;
     this.reader = reader;
     interval = context.getSettings().get(ServiceSettings.EXPIRY_INTERVAL);

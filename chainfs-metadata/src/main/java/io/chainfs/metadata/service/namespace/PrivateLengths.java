@@ -3,7 +3,7 @@ package io.chainfs.metadata.service.namespace;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.chainfs.metadata.message.BlockRecord;
-import io.chainfs.metadata.service.context.Leader;
+import io.chainfs.metadata.service.context.LeaderServices;
 import io.chainfs.metadata.state.query.NamespaceReader.UsageReport;
 import io.chainfs.protocol.message.UsageInfo;
 import java.util.List;
@@ -13,7 +13,7 @@ import java.util.concurrent.CompletableFuture;
  * Adds to a usage the flushed bytes of the open files that its caller cannot reach. The leader asks
  * their storage nodes itself, so that the caller learns only the sum.
  */
-record PrivateLengths(Leader leader) {
+record PrivateLengths(LeaderServices leader) {
   private static final int MAX_CONCURRENT_FILE_COUNT = 256;
 
   CompletableFuture<UsageInfo> addFlushedBytes(UsageReport report) {

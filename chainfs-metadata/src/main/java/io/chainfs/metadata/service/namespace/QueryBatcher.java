@@ -1,6 +1,6 @@
 package io.chainfs.metadata.service.namespace;
 
-import io.chainfs.metadata.service.context.LeadershipContext;
+import io.chainfs.metadata.service.context.ServingLoopContext;
 import io.chainfs.metadata.service.runtime.RequestClass;
 import io.chainfs.metadata.state.query.Prefetcher;
 import io.chainfs.protocol.ChainFsException;
@@ -41,12 +41,12 @@ final class QueryBatcher {
     }
   }
 
-  private final LeadershipContext context;
+  private final ServingLoopContext context;
   private final Prefetcher prefetcher;
   private final Queue<Read<?>> queue = new ArrayDeque<>();
   private boolean batchScheduled;
 
-  QueryBatcher(LeadershipContext context, Prefetcher prefetcher) {
+  QueryBatcher(ServingLoopContext context, Prefetcher prefetcher) {
     this.context = context;
     this.prefetcher = prefetcher;
   }

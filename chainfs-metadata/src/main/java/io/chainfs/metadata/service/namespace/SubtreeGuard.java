@@ -8,7 +8,7 @@ import io.chainfs.metadata.message.CommandResult;
 import io.chainfs.metadata.service.context.LeaderContext;
 import io.chainfs.metadata.service.runtime.RequestClass;
 import io.chainfs.metadata.state.command.CommandPolicy;
-import io.chainfs.metadata.state.namespace.SubtreeCheck;
+import io.chainfs.metadata.state.namespace.SubtreePermissionScan;
 import io.chainfs.metadata.state.query.NamespaceReader;
 import io.chainfs.protocol.ChainFsException;
 import io.chainfs.protocol.message.ErrorCode;
@@ -31,7 +31,7 @@ final class SubtreeGuard {
 
   private final LeaderContext context;
   private final NamespaceReader reader;
-  private final Map<SubtreeCheck, Subtree> runningChecks = new LinkedHashMap<>();
+  private final Map<SubtreePermissionScan, Subtree> runningChecks = new LinkedHashMap<>();
   private CompletableFuture<?> lastProposal = completedFuture(null);
 
   SubtreeGuard(LeaderContext context, NamespaceReader reader) {
@@ -53,7 +53,7 @@ final class SubtreeGuard {
 
   /** The command fails unless its caller may delete everything below {@code path}. */
   CompletableFuture<CommandResult> proposeAfterCheck(Command command, String path) {
-    SubtreeCheck check = reader.createSubtreeCheck(command.getCaller(), path);
+    SubtreePermissionScan check = reader.createPermissionScan(command.getCaller(), path);
     runningChecks.put(check, new Subtree(normalizePath(path), command.getCaller().getUser()));
     return lastProposal
         .handle((result, error) -> null)
@@ -68,7 +68,7 @@ final class SubtreeGuard {
         .whenComplete((result, error) -> runningChecks.remove(check));
   }
 
-  private CompletableFuture<Command> checkSubtree(Command command, SubtreeCheck check) {
+  private CompletableFuture<Command> checkSubtree(Command command, SubtreePermissionScan check) {
     return context
         .awaitReadBarrier(RequestClass.BULK)
         .thenCompose(

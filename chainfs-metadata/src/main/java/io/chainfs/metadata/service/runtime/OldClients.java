@@ -20,12 +20,12 @@ public final class OldClients {
     boolean oldWriter =
         request instanceof CommitRequest commit && commit.hasBlock() && !commit.hasConfirmMembers();
     // A reader of 0.2.0 would take a continued block for one that lease recovery has cut.
-    boolean lacksContinuations =
+    boolean continuationsUnsupported =
         request instanceof LocateBlocksRequest locate && !locate.getSupportsContinuations();
     // Such a reader trusts a restarted member after a timeout, which proves nothing.
     boolean trustsRestarts =
         request instanceof RecordVisibleLengthRequest length && length.getRestartSettled();
-    if (oldWriter || lacksContinuations || trustsRestarts) {
+    if (oldWriter || continuationsUnsupported || trustsRestarts) {
       throw createRefusal();
     }
   }

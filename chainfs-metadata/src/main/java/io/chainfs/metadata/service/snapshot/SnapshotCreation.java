@@ -8,8 +8,8 @@ import io.chainfs.metadata.message.Command;
 import io.chainfs.metadata.message.CommandResult;
 import io.chainfs.metadata.message.CreateSnapshotCommand;
 import io.chainfs.metadata.message.OpenFile;
-import io.chainfs.metadata.service.context.Leader;
 import io.chainfs.metadata.service.context.LeaderContext;
+import io.chainfs.metadata.service.context.LeaderServices;
 import io.chainfs.metadata.service.runtime.RequestClass;
 import io.chainfs.metadata.state.MetadataState;
 import io.chainfs.metadata.state.store.FeatureLevel;
@@ -43,12 +43,13 @@ final class SnapshotCreation {
 
   private final LeaderContext context;
   private final MetadataState state;
-  private final Leader leader;
+  private final LeaderServices leader;
   private final Command.Builder command;
   private final CreateSnapshotCommand.Builder create;
   private final long deadlineNanos;
 
-  SnapshotCreation(LeaderContext context, MetadataState state, Leader leader, Command command) {
+  SnapshotCreation(
+      LeaderContext context, MetadataState state, LeaderServices leader, Command command) {
     this.context = context;
     this.state = state;
     this.leader = leader;
@@ -79,7 +80,7 @@ final class SnapshotCreation {
           "%s has %d open files, above the limit of %d for a snapshot"
               .formatted(create.getPath(), files.size(), MAX_OPEN_FILE_COUNT));
     }
-    List<OpenFile> pendingFiles = files.stream().filter(this::lacksLengths).toList();
+    List<OpenFile> pendingFiles = files.stream().filter(this::hasMissingLengths).toList();
     if (pendingFiles.isEmpty()) {
       // The command fails with OVERLOADED if an open file has moved into the tree meanwhile.
       return proposeCommand()
@@ -101,7 +102,9 @@ final class SnapshotCreation {
     return queryFiles(pendingFiles)
         .thenCompose(
             queried ->
-                pendingFiles.stream().anyMatch(this::lacksLengths) ? repeatRound() : runRound());
+                pendingFiles.stream().anyMatch(this::hasMissingLengths)
+                    ? repeatRound()
+                    : runRound());
   }
 
   private CompletableFuture<CommandResult> repeatRound() {
@@ -125,7 +128,7 @@ final class SnapshotCreation {
     }
   }
 
-  private boolean lacksLengths(OpenFile file) {
+  private boolean hasMissingLengths(OpenFile file) {
     return file.getBlockIdsList().stream()
         .anyMatch(
             id ->

@@ -8,8 +8,8 @@ import io.chainfs.metadata.message.Command;
 import io.chainfs.metadata.message.CommandResult;
 import io.chainfs.metadata.message.CreateSnapshotCommand;
 import io.chainfs.metadata.message.SnapshotRoot;
-import io.chainfs.metadata.service.context.Leader;
-import io.chainfs.metadata.service.context.LeadershipContext;
+import io.chainfs.metadata.service.context.LeaderServices;
+import io.chainfs.metadata.service.context.ServingLoopContext;
 import io.chainfs.metadata.service.runtime.RequestClass;
 import io.chainfs.metadata.state.MetadataState;
 import io.chainfs.metadata.state.namespace.Permissions;
@@ -41,15 +41,15 @@ public final class SnapshotService {
       DateTimeFormatter.ofPattern("'auto-'uuuuMMdd'T'HHmmss'Z'", Locale.ROOT)
           .withZone(ZoneOffset.UTC);
 
-  private final LeadershipContext context;
+  private final ServingLoopContext context;
   private final MetadataState state;
-  private final Leader leader;
+  private final LeaderServices leader;
   private final Counter failures;
 
   /** The roots whose scheduled snapshot is being created, or has just failed. */
   private final Set<Long> busyRootIds = new HashSet<>();
 
-  public SnapshotService(LeadershipContext context, MetadataState state, Leader leader) {
+  public SnapshotService(ServingLoopContext context, MetadataState state, LeaderServices leader) {
     this.context = context;
     this.state = state;
     this.leader = leader;

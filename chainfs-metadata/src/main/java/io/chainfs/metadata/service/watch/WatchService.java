@@ -3,7 +3,7 @@ package io.chainfs.metadata.service.watch;
 import io.chainfs.metadata.message.Caller;
 import io.chainfs.metadata.message.EventRecord;
 import io.chainfs.metadata.message.QueueBounds;
-import io.chainfs.metadata.service.context.LeadershipContext;
+import io.chainfs.metadata.service.context.ServingLoopContext;
 import io.chainfs.metadata.service.runtime.RequestClass;
 import io.chainfs.metadata.state.event.EventReader;
 import io.chainfs.metadata.state.event.WatchFilter;
@@ -55,7 +55,7 @@ public final class WatchService {
     }
   }
 
-  private final LeadershipContext context;
+  private final ServingLoopContext context;
   private final EventLoop loop;
   private final EventReader reader;
   private final Set<Poll> duePolls = new LinkedHashSet<>();
@@ -69,7 +69,7 @@ public final class WatchService {
   private int pollCount;
   private boolean roundScheduled;
 
-  public WatchService(LeadershipContext context, EventReader reader) {
+  public WatchService(ServingLoopContext context, EventReader reader) {
     this.context = context;
     this.reader = reader;
     loop = context.getEventLoop();

@@ -20,7 +20,7 @@ import io.chainfs.metadata.state.lease.WriterRecords;
 import io.chainfs.metadata.state.namespace.DirectoryEntry;
 import io.chainfs.metadata.state.namespace.FilePath;
 import io.chainfs.metadata.state.namespace.Namespace;
-import io.chainfs.metadata.state.namespace.PathLimitCheck;
+import io.chainfs.metadata.state.namespace.PathLimitValidator;
 import io.chainfs.metadata.state.namespace.Permissions;
 import io.chainfs.metadata.state.namespace.ResolvedPath;
 import io.chainfs.metadata.state.store.Arguments;
@@ -264,11 +264,11 @@ public final class NamespaceCommands {
     } else {
       tables.quotas.checkGrowth(destination, List.of(source), 0, 0);
     }
-    new PathLimitCheck(namespace, tables.usage, destination.path())
+    new PathLimitValidator(namespace, tables.usage, destination.path())
         .checkMove(entry.inode(), source.path());
     if (tables.counters.getFeatureLevel().protectsFilesFromRetention()
         && !command.getSubtreeChecked()
-        && tables.retention.needsSubtreeCheck(caller, source, destination)) {
+        && tables.retention.needsPermissionScan(caller, source, destination)) {
       throw Permissions.createDenial(
           caller,
           source.path(),
@@ -337,7 +337,8 @@ public final class NamespaceCommands {
     SnapshotCommands.checkMove(tables, source, destination);
     tables.quotas.checkGrowth(
         destination, List.of(source), 0, countMissingEntries(destination) - 1);
-    new PathLimitCheck(namespace, tables.usage, destination.path()).checkMove(inode, originalPath);
+    new PathLimitValidator(namespace, tables.usage, destination.path())
+        .checkMove(inode, originalPath);
 
     tables.trash.removeEntry(record);
     namespace.removeEntry(source.getLastEntry());

@@ -71,7 +71,7 @@ public final class RetentionCommands {
   /** A leader's wall clock may have been behind when it set the modification time. */
   private boolean isAgeConfirmed(Inode file, RetentionRule rule, long trustedTimeMillis) {
     if (tables.counters.recordsFileAges()
-        && RetentionTable.mayBeTooYoung(
+        && RetentionTable.hasUnverifiedAge(
             file, rule, Counters.getMinUnrecordedAgeMillis(tables.counters.getSummary()))) {
       return false;
     }

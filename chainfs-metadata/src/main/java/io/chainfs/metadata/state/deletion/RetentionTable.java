@@ -25,7 +25,8 @@ public final class RetentionTable {
   }
 
   /** The modification time of a file from below feature level 4 may be from a wrong wall clock. */
-  public static boolean mayBeTooYoung(Inode file, RetentionRule rule, long minUnrecordedAgeMillis) {
+  public static boolean hasUnverifiedAge(
+      Inode file, RetentionRule rule, long minUnrecordedAgeMillis) {
     return !file.hasModificationElapsedMillis()
         && !file.getExplicitModificationTime()
         && minUnrecordedAgeMillis < rule.getMaxAgeMillis();
@@ -44,7 +45,7 @@ public final class RetentionTable {
    * Returns whether a move could expire files that the caller may not delete: whether it gives the
    * entries below {@code source}, which must exist, a stricter rule.
    */
-  public boolean needsSubtreeCheck(Caller caller, ResolvedPath source, ResolvedPath destination) {
+  public boolean needsPermissionScan(Caller caller, ResolvedPath source, ResolvedPath destination) {
     Inode inode = source.getLastEntry().inode();
     if (!caller.getRestricted()
         || inode.getChildCount() == 0

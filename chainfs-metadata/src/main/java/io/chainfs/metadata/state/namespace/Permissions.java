@@ -72,7 +72,9 @@ public final class Permissions {
       return 0;
     }
     int shift =
-        actsAsOwner(caller, inode) ? 6 : caller.getGroupsList().contains(inode.getGroup()) ? 3 : 0;
+        hasOwnerPrivileges(caller, inode)
+            ? 6
+            : caller.getGroupsList().contains(inode.getGroup()) ? 3 : 0;
     return access & ~(inode.getMode() >> shift);
   }
 
@@ -80,8 +82,8 @@ public final class Permissions {
       throws ChainFsException {
     checkAccess(caller, parent, WRITE, path);
     if ((parent.getMode() & STICKY_BIT) != 0
-        && !actsAsOwner(caller, parent)
-        && !actsAsOwner(caller, child)) {
+        && !hasOwnerPrivileges(caller, parent)
+        && !hasOwnerPrivileges(caller, child)) {
       throw createDenial(
           caller, path, "cannot remove other users' entries from a sticky directory");
     }
@@ -93,7 +95,7 @@ public final class Permissions {
     if (!caller.getRestricted()) {
       return;
     }
-    if (!actsAsOwner(caller, inode)) {
+    if (!hasOwnerPrivileges(caller, inode)) {
       if (request.hasMode()
           || request.hasOwner()
           || request.hasGroup()
@@ -120,7 +122,7 @@ public final class Permissions {
             Locale.ROOT, "permission denied for %s: user=%s %s", path, caller.getUser(), reason));
   }
 
-  private static boolean actsAsOwner(Caller caller, Inode inode) {
+  private static boolean hasOwnerPrivileges(Caller caller, Inode inode) {
     return !caller.getRestricted() || caller.getUser().equals(inode.getOwner());
   }
 }

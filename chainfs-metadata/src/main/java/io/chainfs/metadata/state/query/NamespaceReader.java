@@ -22,7 +22,7 @@ import io.chainfs.metadata.state.namespace.FilePath;
 import io.chainfs.metadata.state.namespace.Namespace;
 import io.chainfs.metadata.state.namespace.Permissions;
 import io.chainfs.metadata.state.namespace.ResolvedPath;
-import io.chainfs.metadata.state.namespace.SubtreeCheck;
+import io.chainfs.metadata.state.namespace.SubtreePermissionScan;
 import io.chainfs.metadata.state.store.Arguments;
 import io.chainfs.protocol.ChainFsException;
 import io.chainfs.protocol.Limits;
@@ -358,22 +358,22 @@ public final class NamespaceReader {
   }
 
   /** Returns false for a rename that fails anyway, because its command reports the cause. */
-  public boolean needsSubtreeCheck(Caller caller, RenameRequest request) {
+  public boolean needsPermissionScan(Caller caller, RenameRequest request) {
     if (!caller.getRestricted()) {
       return false;
     }
     try {
       ResolvedPath source = tables.namespace.resolvePath(caller, request.getSource());
       return source.exists()
-          && tables.retention.needsSubtreeCheck(
+          && tables.retention.needsPermissionScan(
               caller, source, tables.namespace.resolvePath(caller, request.getDestination()));
     } catch (ChainFsException e) {
       return false;
     }
   }
 
-  public SubtreeCheck createSubtreeCheck(Caller caller, String path) {
-    return new SubtreeCheck(tables.namespace, caller, path);
+  public SubtreePermissionScan createPermissionScan(Caller caller, String path) {
+    return new SubtreePermissionScan(tables.namespace, caller, path);
   }
 
   public List<BlockRecord> listFileBlocks(

@@ -40,7 +40,7 @@ public final class RetentionScan {
           if (rule == null) {
             return false;
           }
-          if (isOldEnough(child.inode(), rule, timeMillis, minUnrecordedAgeMillis)
+          if (exceedsMaxAge(child.inode(), rule, timeMillis, minUnrecordedAgeMillis)
               && tables.leases.findWriter(child.getFileId()) == null) {
             fileIds.add(child.getFileId());
           }
@@ -52,10 +52,10 @@ public final class RetentionScan {
     return fileIds;
   }
 
-  private static boolean isOldEnough(
+  private static boolean exceedsMaxAge(
       Inode inode, RetentionRule rule, long timeMillis, long minUnrecordedAgeMillis) {
     return RetentionTable.isExpired(inode, rule, timeMillis)
-        && !RetentionTable.mayBeTooYoung(inode, rule, minUnrecordedAgeMillis);
+        && !RetentionTable.hasUnverifiedAge(inode, rule, minUnrecordedAgeMillis);
   }
 
   private void startNextDirectory() {

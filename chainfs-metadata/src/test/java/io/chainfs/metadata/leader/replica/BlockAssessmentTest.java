@@ -60,9 +60,9 @@ class BlockAssessmentTest {
   }
 
   /** The first replica passes {@code answer} exactly if it has none of {@code exclusions}. */
-  record Question(
+  record QueryCase(
       String name, int healthyCount, Predicate<BlockAssessment> answer, Set<Condition> exclusions) {
-    Question(String name, int healthyCount, Predicate<BlockAssessment> answer, Condition... more) {
+    QueryCase(String name, int healthyCount, Predicate<BlockAssessment> answer, Condition... more) {
       this(name, healthyCount, answer, addToCommonExclusions(more));
     }
 
@@ -78,9 +78,9 @@ class BlockAssessmentTest {
       new NodeStatusTable(new NodeStatusTable.Summary(true, false, 1000));
   private final BlockRecord.Builder block = BlockRecord.newBuilder().setSealed(true);
 
-  static Stream<Question> listQuestions() {
+  static Stream<QueryCase> listQueryCases() {
     return Stream.of(
-        new Question(
+        new QueryCase(
             "durable",
             2,
             block -> block.countDurable() == 3,
@@ -90,7 +90,7 @@ class BlockAssessmentTest {
             OLD_DISK,
             RESTORED,
             DECOMMISSIONING),
-        new Question(
+        new QueryCase(
             "retained",
             0,
             block -> block.listDurable().size() == 1,
@@ -100,13 +100,14 @@ class BlockAssessmentTest {
             OLD_DISK,
             RESTORED,
             DECOMMISSIONING),
-        new Question(
+        new QueryCase(
             "readable", 1, block -> !block.isUrgent(), UNREACHABLE, HUNG, SUSPECTED, OLD_DISK),
-        new Question("expected", 2, block -> !block.needsCopy(), HUNG, SUSPECTED, DECOMMISSIONING),
-        new Question("reachable", 0, block -> block.listReachable().size() == 1, UNREACHABLE, HUNG),
-        new Question(
+        new QueryCase("expected", 2, block -> !block.needsCopy(), HUNG, SUSPECTED, DECOMMISSIONING),
+        new QueryCase(
+            "reachable", 0, block -> block.listReachable().size() == 1, UNREACHABLE, HUNG),
+        new QueryCase(
             "confirmed", 0, block -> block.countConfirmed(FIRST_REPLICA) == 1, UNREACHABLE, HUNG),
-        new Question(
+        new QueryCase(
             "outlives a stop",
             1,
             block -> block.canStop(2, Set.of()),
@@ -114,14 +115,14 @@ class BlockAssessmentTest {
             HUNG,
             MAINTENANCE,
             UNCOMPARED),
-        new Question(
+        new QueryCase(
             "outlives a stop if confirmed",
             1,
             block -> block.canStop(2, FIRST_REPLICA),
             UNREACHABLE,
             HUNG,
             MAINTENANCE),
-        new Question(
+        new QueryCase(
             "source",
             0,
             block -> block.listSources().size() == 1,
@@ -129,17 +130,17 @@ class BlockAssessmentTest {
   }
 
   @ParameterizedTest
-  @MethodSource("listQuestions")
-  void eachCombinationOfConditionsHasTheTabulatedAnswer(Question question) {
+  @MethodSource("listQueryCases")
+  void eachCombinationOfConditionsHasTheTabulatedAnswer(QueryCase queryCase) {
     for (int mask = 0; mask < 1 << Condition.values().length; mask++) {
       Set<Condition> conditions = decodeConditions(mask);
       block.clearReplicas();
       addReplica("", conditions);
-      IntStream.range(0, question.healthyCount()).forEach(index -> addReplica("", Set.of()));
+      IntStream.range(0, queryCase.healthyCount()).forEach(index -> addReplica("", Set.of()));
 
-      assertThat(question.answer().test(assessBlock()))
+      assertThat(queryCase.answer().test(assessBlock()))
           .as("%s", conditions)
-          .isEqualTo(Collections.disjoint(conditions, question.exclusions()));
+          .isEqualTo(Collections.disjoint(conditions, queryCase.exclusions()));
     }
   }
 

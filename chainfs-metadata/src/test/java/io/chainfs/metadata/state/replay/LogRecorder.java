@@ -102,7 +102,7 @@ public final class LogRecorder {
       LogEntry.Builder entry = createEntry(level);
       do {
         Command command = generator.generateCommand(state);
-        if (isWorthRecording(level, command)) {
+        if (shouldRecord(level, command)) {
           entry.addCommands(command);
         }
       } while (entry.getCommandsCount() == 0 || random.nextInt(20) == 0);
@@ -123,7 +123,7 @@ public final class LogRecorder {
   }
 
   /** Tries the command on a copy, so that rare outcomes, not frequent ones, fill the fixture. */
-  private boolean isWorthRecording(int level, Command command) {
+  private boolean shouldRecord(int level, Command command) {
     if (FeatureLevel.getRequiredLevel(command).getNumber() > level) {
       return false;
     }

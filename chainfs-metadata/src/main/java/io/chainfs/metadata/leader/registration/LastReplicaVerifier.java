@@ -30,7 +30,7 @@ import org.jspecify.annotations.Nullable;
  * it displaces, has held. Only fresh answers count, because the same fault may have affected the
  * other holders. Waiting nodes answer from their new directories.
  */
-record LastReplicaCheck(
+record LastReplicaVerifier(
     LeaderRuntime runtime,
     NodeRegistry registry,
     WaitingNodes waitingNodes,

@@ -23,7 +23,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** Decides from peers and storage nodes whether a restarted member may rely on its disk. */
-final class WitnessCheck {
+final class RestartVerifier {
   /** Every heartbeat updates a storage node's witnessed index, so a sample suffices. */
   static final int MAX_WITNESS_COUNT = 64;
 
@@ -38,7 +38,7 @@ final class WitnessCheck {
 
   record Undecided(String reason) implements Result {}
 
-  private WitnessCheck() {}
+  private RestartVerifier() {}
 
   /**
    * Queries the witnesses once.

@@ -12,18 +12,18 @@ import java.util.stream.Stream;
  * Keeps another web site from reading pages through a host name of its own that resolves to this
  * server (DNS rebinding). Under TLS the browser's certificate check does that.
  */
-final class HostCheck {
+final class HostHeaderValidator {
   private final boolean tls;
   private final List<String> hostNames;
 
-  HostCheck(Settings settings) {
+  HostHeaderValidator(Settings settings) {
     tls = !settings.get(TransportSettings.TLS_DIRECTORY).isEmpty();
     hostNames =
         Stream.of(
                 "localhost",
                 settings.get(TransportSettings.HTTP_ADDRESS),
                 TransportSettings.getAdvertisedAddress(settings))
-            .map(HostCheck::parseHost)
+            .map(HostHeaderValidator::parseHost)
             .toList();
   }
 

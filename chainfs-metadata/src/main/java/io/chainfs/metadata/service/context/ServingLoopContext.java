@@ -28,23 +28,23 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 
 /** The handlers, queues and connections of one leadership. */
-public final class LeadershipContext implements LeaderContext {
+public final class ServingLoopContext implements LeaderContext {
   private final ServiceDependencies dependencies;
   private final StateView view;
   private final RpcClient rpcClient;
   private final ProposalBatcher batcher;
   private final ReadBarriers barriers;
-  private final ManagementContext management;
+  private final ManagementLoopContext management;
   private final Map<Integer, RpcServer.Handler<?, ?>> handlers = new HashMap<>();
   private boolean closed;
 
-  public LeadershipContext(ServiceDependencies dependencies, MetadataState view) {
+  public ServingLoopContext(ServiceDependencies dependencies, MetadataState view) {
     this.dependencies = dependencies;
     this.view = view;
     rpcClient = new RpcClient(dependencies.network());
     batcher = new ProposalBatcher(dependencies, view.getSummary());
     barriers = new ReadBarriers(dependencies);
-    management = new ManagementContext(this, view, dependencies.managementNetwork());
+    management = new ManagementLoopContext(this, view, dependencies.managementNetwork());
   }
 
   @SuppressWarnings("unchecked") // register stores each handler under a method of the same types.
@@ -138,7 +138,7 @@ public final class LeadershipContext implements LeaderContext {
   }
 
   @Override
-  public ManagementContext getManagement() {
+  public ManagementLoopContext getManagement() {
     return management;
   }
 

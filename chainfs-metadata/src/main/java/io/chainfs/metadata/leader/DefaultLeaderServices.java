@@ -8,7 +8,7 @@ import io.chainfs.metadata.leader.admin.QuarantineService;
 import io.chainfs.metadata.leader.admin.StatusReporter;
 import io.chainfs.metadata.leader.call.NodeClient;
 import io.chainfs.metadata.leader.health.HealthMonitor;
-import io.chainfs.metadata.leader.health.HistoryCheck;
+import io.chainfs.metadata.leader.health.HistoryVerifier;
 import io.chainfs.metadata.leader.health.LinkGraph;
 import io.chainfs.metadata.leader.health.LivenessMonitor;
 import io.chainfs.metadata.leader.health.MembershipService;
@@ -24,13 +24,13 @@ import io.chainfs.metadata.leader.lease.RecoveryContext;
 import io.chainfs.metadata.leader.lease.ReplicatedLengths;
 import io.chainfs.metadata.leader.pipeline.MemberConfirmation;
 import io.chainfs.metadata.leader.pipeline.PipelineAllocator;
-import io.chainfs.metadata.leader.pipeline.SuspicionCheck;
+import io.chainfs.metadata.leader.pipeline.SuspicionProber;
 import io.chainfs.metadata.leader.placement.ChainPlanner;
 import io.chainfs.metadata.leader.placement.NodeSelector;
 import io.chainfs.metadata.leader.registration.AcceptanceService;
 import io.chainfs.metadata.leader.registration.RegistrationService;
 import io.chainfs.metadata.leader.registration.RegistrationWait;
-import io.chainfs.metadata.leader.registration.SharedMachineCheck;
+import io.chainfs.metadata.leader.registration.SharedMachineValidator;
 import io.chainfs.metadata.leader.registration.WaitingNodes;
 import io.chainfs.metadata.leader.repair.ReplicationManager;
 import io.chainfs.metadata.leader.restore.RestoreGate;
@@ -41,8 +41,8 @@ import io.chainfs.metadata.leader.standby.StandbyManager;
 import io.chainfs.metadata.message.BlockRecord;
 import io.chainfs.metadata.message.OpenFile;
 import io.chainfs.metadata.message.ReplicaRecord;
-import io.chainfs.metadata.service.context.Leader;
 import io.chainfs.metadata.service.context.LeaderContext;
+import io.chainfs.metadata.service.context.LeaderServices;
 import io.chainfs.protocol.ChainFsException;
 import io.chainfs.protocol.message.AllocatePipelineRequest;
 import io.chainfs.protocol.message.Pipeline;
@@ -56,14 +56,14 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 
 /** Connects the components of one leadership and passes state changes to them. */
-final class ClusterLeader implements Leader {
+final class DefaultLeaderServices implements LeaderServices {
   private static final Duration GAUGE_INTERVAL = Duration.ofSeconds(1);
 
   private final Duration leaseTimeout;
   private final LeaderRuntime runtime;
   private final NodeRegistry registry;
   private final LivenessMonitor liveness;
-  private final HistoryCheck history;
+  private final HistoryVerifier history;
   private final RestoreGate restoreGate;
   private final ChainPlanner planner;
   private final StandbyManager standbys;
@@ -77,7 +77,7 @@ final class ClusterLeader implements Leader {
   private final ReplicationManager replication;
   private final PipelineRecoveryLog recoveryLog;
 
-  ClusterLeader(
+  DefaultLeaderServices(
       LeaderContext context,
       Settings settings,
       LeaderMetrics metrics,
@@ -104,7 +104,7 @@ final class ClusterLeader implements Leader {
             registry,
             planner,
             standbys,
-            new SuspicionCheck(
+            new SuspicionProber(
                 runtime, registry, liveness, settings.get(LeaderSettings.SLOW_NODE_FLOOR)));
     memberConfirmation = new MemberConfirmation(runtime, registry);
     recoveryContext =
@@ -125,8 +125,8 @@ final class ClusterLeader implements Leader {
 
     HealthMonitor health = new HealthMonitor(runtime, registry, graph, settings);
     restoreGate = new RestoreGate(registry);
-    history = new HistoryCheck(runtime, registry, historyConfirmed);
-    SharedMachineCheck machines = new SharedMachineCheck(context, registry, liveness);
+    history = new HistoryVerifier(runtime, registry, historyConfirmed);
+    SharedMachineValidator machines = new SharedMachineValidator(context, registry, liveness);
     MembershipService membership =
         new MembershipService(
             runtime, registry, liveness, health, history, machines::needsRegistration, settings);
@@ -167,15 +167,15 @@ final class ClusterLeader implements Leader {
   }
 
   @Override
-  public CompletableFuture<Boolean> queryLength(
+  public CompletableFuture<Boolean> confirmLength(
       BlockRecord block, ReplicaRecord member, long length) {
-    return memberConfirmation.queryLength(block, member, length);
+    return memberConfirmation.confirmLength(block, member, length);
   }
 
   @Override
-  public CompletableFuture<Boolean> queryStoredLength(
+  public CompletableFuture<Boolean> confirmDurableLength(
       BlockRecord block, ReplicaRecord member, long length) {
-    return memberConfirmation.queryStoredLength(block, member, length);
+    return memberConfirmation.confirmDurableLength(block, member, length);
   }
 
   @Override

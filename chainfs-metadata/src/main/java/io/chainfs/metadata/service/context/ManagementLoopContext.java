@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * a leader that applies entries later. The methods of {@link JobContext} run on the management
  * loop.
  */
-public final class ManagementContext implements JobContext {
+public final class ManagementLoopContext implements JobContext {
   private final LeaderContext serving;
   private final MetadataState state;
   private final EventLoop loop;
@@ -40,7 +40,7 @@ public final class ManagementContext implements JobContext {
   private long snapshotIndex;
   private boolean batchScheduled;
 
-  ManagementContext(LeaderContext serving, MetadataState state, Network network) {
+  ManagementLoopContext(LeaderContext serving, MetadataState state, Network network) {
     this.serving = serving;
     this.state = state;
     loop = network.getEventLoop();

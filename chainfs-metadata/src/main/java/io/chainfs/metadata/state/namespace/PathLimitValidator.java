@@ -12,7 +12,7 @@ import java.util.Locale;
  * Checks that a directory can move without taking an entry beyond the path limits. The bounds in
  * the usage records usually prove it, and only the directories for which they do not are listed.
  */
-public final class PathLimitCheck {
+public final class PathLimitValidator {
   private static final int MAX_LISTED_ENTRIES = 65_536;
 
   private final Namespace namespace;
@@ -20,7 +20,7 @@ public final class PathLimitCheck {
   private final FilePath destination;
   private int remainingEntryCount = MAX_LISTED_ENTRIES;
 
-  public PathLimitCheck(Namespace namespace, UsageTable usageTable, FilePath destination) {
+  public PathLimitValidator(Namespace namespace, UsageTable usageTable, FilePath destination) {
     this.namespace = namespace;
     this.usageTable = usageTable;
     this.destination = destination;

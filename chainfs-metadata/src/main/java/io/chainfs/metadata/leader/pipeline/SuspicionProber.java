@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  * Confirms a writer's early suspicion with probes. A stopped node stays silent while its peers
  * answer; overload delays the answers of all. See journal/early-suspicion.md.
  */
-public final class SuspicionCheck {
+public final class SuspicionProber {
   private static final long MAX_WAIT_MICROS = 1_000_000;
   private static final int WAIT_PER_PROBE_TIMEOUT = 4;
 
@@ -119,7 +119,7 @@ public final class SuspicionCheck {
   /** No shorter delay counts against a node. */
   private final long floorNanos;
 
-  public SuspicionCheck(
+  public SuspicionProber(
       LeaderRuntime runtime, NodeRegistry registry, LivenessMonitor liveness, Duration floor) {
     floorNanos = floor.toNanos();
     this.runtime = runtime;

@@ -7,7 +7,7 @@ import java.util.Map;
 import java.util.Optional;
 
 /** Attributes the time of one pipeline recovery to its phases. */
-public final class RecoveryTimeline {
+public final class PipelineRecoveryTimeline {
   public enum Phase {
     DETECTION,
     /** Not reported, because no write waits for the block. */
@@ -24,7 +24,7 @@ public final class RecoveryTimeline {
   private long phaseStartNanos;
   private int attemptCount;
 
-  RecoveryTimeline(ChainFault fault, long startNanos) {
+  PipelineRecoveryTimeline(ChainFault fault, long startNanos) {
     this.fault = fault;
     phaseStartNanos = startNanos;
   }

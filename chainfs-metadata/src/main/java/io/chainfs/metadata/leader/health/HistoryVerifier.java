@@ -26,7 +26,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
  * <p>One node confirms a log, so that a start after a power loss needs no operator. A log from a
  * copied directory needs all of them, because any one may have been down since the copy was made.
  */
-public final class HistoryCheck {
+public final class HistoryVerifier {
   /** The other nodes answer through their registrations and heartbeats. */
   private static final int MAX_QUERIED_NODE_COUNT = 8;
 
@@ -44,7 +44,7 @@ public final class HistoryCheck {
   private CompletableFuture<Void> round = CompletableFuture.completedFuture(null);
 
   /** {@code historyConfirmed} lives as long as the process, so later leaderships do not wait. */
-  public HistoryCheck(
+  public HistoryVerifier(
       LeaderRuntime runtime, NodeRegistry registry, AtomicBoolean historyConfirmed) {
     this.runtime = runtime;
     this.historyConfirmed = historyConfirmed;
@@ -65,7 +65,7 @@ public final class HistoryCheck {
     if (round.isDone()) {
       removeRetiredNodes();
     }
-    if (!historyConfirmed.get() && areRestoredNodesGone()) {
+    if (!historyConfirmed.get() && areRestoredNodesRetired()) {
       historyConfirmed.set(true);
     }
     if (tryConfirm()) {
@@ -174,7 +174,7 @@ public final class HistoryCheck {
         : awaitConfirmation();
   }
 
-  private boolean areRestoredNodesGone() {
+  private boolean areRestoredNodesRetired() {
     return awaitsFirstRegistration()
         && registry.getNodes().stream().allMatch(node -> NodeTable.isRetired(node.getRecord()));
   }

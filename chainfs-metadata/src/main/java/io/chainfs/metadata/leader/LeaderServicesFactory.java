@@ -2,24 +2,24 @@ package io.chainfs.metadata.leader;
 
 import io.chainfs.config.Settings;
 import io.chainfs.metadata.leader.runtime.LeaderMetrics;
-import io.chainfs.metadata.service.context.Leader;
 import io.chainfs.metadata.service.context.LeaderContext;
+import io.chainfs.metadata.service.context.LeaderServices;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.util.concurrent.atomic.AtomicBoolean;
 
 /** Creates the cluster management of each leadership. */
-public final class LeaderFactory implements Leader.Factory {
+public final class LeaderServicesFactory implements LeaderServices.Factory {
   private final Settings settings;
   private final LeaderMetrics metrics;
   private final AtomicBoolean historyConfirmed = new AtomicBoolean();
 
-  public LeaderFactory(Settings settings, MeterRegistry registry) {
+  public LeaderServicesFactory(Settings settings, MeterRegistry registry) {
     this.settings = settings;
     metrics = new LeaderMetrics(registry);
   }
 
   @Override
-  public Leader startLeader(LeaderContext context) {
-    return new ClusterLeader(context, settings, metrics, historyConfirmed);
+  public LeaderServices startServices(LeaderContext context) {
+    return new DefaultLeaderServices(context, settings, metrics, historyConfirmed);
   }
 }

@@ -21,7 +21,7 @@ import java.util.function.Supplier;
  * Keeps nodes that share a kernel, as containers do, from counting as different hosts by default.
  * Only an explicit {@code node.host} on each of them can say otherwise.
  */
-public final class SharedMachineCheck implements NodeRegistry.Listener {
+public final class SharedMachineValidator implements NodeRegistry.Listener {
   private final LeaderContext context;
   private final NodeRegistry registry;
   private final LivenessMonitor liveness;
@@ -32,7 +32,7 @@ public final class SharedMachineCheck implements NodeRegistry.Listener {
   /** The result of {@link #listConflicts} by storage ID, so that a heartbeat decodes nothing. */
   private final Map<Long, List<Node>> conflictsByStorageId = new HashMap<>();
 
-  public SharedMachineCheck(
+  public SharedMachineValidator(
       LeaderContext context, NodeRegistry registry, LivenessMonitor liveness) {
     this.context = context;
     this.registry = registry;

@@ -6,8 +6,8 @@ import io.chainfs.metadata.message.BlockRecord;
 import io.chainfs.metadata.message.Caller;
 import io.chainfs.metadata.message.Command;
 import io.chainfs.metadata.message.ReplicaRecord;
-import io.chainfs.metadata.service.context.Leader;
 import io.chainfs.metadata.service.context.LeaderContext;
+import io.chainfs.metadata.service.context.LeaderServices;
 import io.chainfs.metadata.state.MetadataState;
 import io.chainfs.metadata.state.block.Blocks;
 import io.chainfs.protocol.ChainFsException;
@@ -26,16 +26,16 @@ import org.jspecify.annotations.Nullable;
  * Asks the members of an open block before an allocation or a seal that depends on them, and keeps
  * the writers of 0.4.0 from continuing a block in a new one.
  */
-final class MemberCheck {
+final class ChainMemberVerifier {
 
   private static final int MIN_DAMAGED_SOURCE_COUNT = 2;
   private static final Duration DAMAGE_QUERY_TIMEOUT = Duration.ofSeconds(2);
 
   private final LeaderContext context;
   private final MetadataState state;
-  private final Leader leader;
+  private final LeaderServices leader;
 
-  MemberCheck(LeaderContext context, MetadataState state, Leader leader) {
+  ChainMemberVerifier(LeaderContext context, MetadataState state, LeaderServices leader) {
     this.context = context;
     this.state = state;
     this.leader = leader;
@@ -98,7 +98,7 @@ final class MemberCheck {
       Command.Builder command, BlockRecord block, long length) {
     List<CompletableFuture<Boolean>> answers =
         Blocks.getValidReplicas(block).stream()
-            .map(member -> leader.queryStoredLength(block, member, length))
+            .map(member -> leader.confirmDurableLength(block, member, length))
             .toList();
     return awaitConfirmations(answers, Limits.REPLICA_COUNT)
         .thenApply(
@@ -123,7 +123,7 @@ final class MemberCheck {
   private CompletableFuture<Boolean> awaitAnyLength(BlockRecord block, long length) {
     return awaitConfirmations(
         Blocks.getValidReplicas(block).stream()
-            .map(member -> leader.queryLength(block, member, length))
+            .map(member -> leader.confirmLength(block, member, length))
             .toList(),
         1);
   }

@@ -29,7 +29,7 @@ import java.util.Set;
  * One run of {@code fsck}. A walk by path makes a call per file, and misses staged files and those
  * that move meanwhile. A scan by block ID misses nothing, but reads the records of all blocks.
  */
-final class TreeCheck {
+final class FsckRun {
   /** The scan reads about this many block records in the time of one call. */
   private static final int SCANNED_BLOCKS_PER_CALL = 100;
 
@@ -42,7 +42,7 @@ final class TreeCheck {
   /** The problems that the scan has found in deleted files. */
   private final List<BlockProblem> pathlessProblems = new ArrayList<>();
 
-  TreeCheck(RemotePath root, boolean verify, FsckReport report) {
+  FsckRun(RemotePath root, boolean verify, FsckReport report) {
     this.root = root;
     this.verify = verify;
     this.report = report;

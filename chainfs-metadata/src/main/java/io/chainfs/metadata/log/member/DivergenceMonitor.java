@@ -23,8 +23,8 @@ import org.slf4j.LoggerFactory;
  * Compares the member's state digest with those of the other voters. If a majority of the group
  * agrees on another value, it fails the store, which makes the member rejoin.
  */
-final class DivergenceCheck {
-  private static final Logger LOG = LoggerFactory.getLogger(DivergenceCheck.class);
+final class DivergenceMonitor {
+  private static final Logger LOG = LoggerFactory.getLogger(DivergenceMonitor.class);
   private static final Duration INTERVAL = Duration.ofMillis(250);
   private static final Duration CALL_TIMEOUT = Duration.ofSeconds(2);
 
@@ -39,7 +39,7 @@ final class DivergenceCheck {
   /** The applied index of the previous round, which the peers have probably reached too. */
   private long comparedIndex;
 
-  DivergenceCheck(PeerClient peerClient, RocksDbStore store, RaftNode node) {
+  DivergenceMonitor(PeerClient peerClient, RocksDbStore store, RaftNode node) {
     this.peerClient = peerClient;
     this.store = store;
     this.node = node;

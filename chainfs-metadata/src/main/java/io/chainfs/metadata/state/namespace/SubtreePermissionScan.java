@@ -6,7 +6,7 @@ import io.chainfs.protocol.Limits;
 import org.jspecify.annotations.Nullable;
 
 /** Checks, one page at a time, that a caller may unlink a path and every entry below it. */
-public final class SubtreeCheck {
+public final class SubtreePermissionScan {
 
   private final Namespace namespace;
   private final Caller caller;
@@ -14,7 +14,7 @@ public final class SubtreeCheck {
   private final SubtreeWalk walk;
   private @Nullable FilePath path;
 
-  public SubtreeCheck(Namespace namespace, Caller caller, String pathText) {
+  public SubtreePermissionScan(Namespace namespace, Caller caller, String pathText) {
     this.namespace = namespace;
     this.caller = caller;
     this.walk = new SubtreeWalk(namespace);

@@ -11,12 +11,12 @@ import java.util.List;
 import java.util.Set;
 
 /** An incremental fsck of one directory: it checks a suspected file until that file is healthy. */
-public final class ReplicationCheck {
+public final class IncrementalFsck {
   private final ChainFsClient client;
   private final String directory;
   private final Set<String> suspectedPaths = new LinkedHashSet<>();
 
-  public ReplicationCheck(ChainFsClient client, String directory) {
+  public IncrementalFsck(ChainFsClient client, String directory) {
     this.client = client;
     this.directory = directory;
   }

@@ -16,12 +16,12 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** The soft state and background jobs of one leadership, confined to the event loop. */
-public interface Leader extends StateListener {
+public interface LeaderServices extends StateListener {
   /** Lives as long as the service. */
   interface Factory {
 
     /** Creates a leader, registers its handlers and starts its jobs. */
-    Leader startLeader(LeaderContext context);
+    LeaderServices startServices(LeaderContext context);
   }
 
   /**
@@ -44,11 +44,11 @@ public interface Leader extends StateListener {
   }
 
   /** Completes with whether a member of the open block runs and stores {@code length} bytes. */
-  CompletableFuture<Boolean> queryStoredLength(
+  CompletableFuture<Boolean> confirmDurableLength(
       BlockRecord block, ReplicaRecord member, long length);
 
-  /** Like {@link #queryStoredLength}, but also accepts a member with a hung disk. */
-  CompletableFuture<Boolean> queryLength(BlockRecord block, ReplicaRecord member, long length);
+  /** Like {@link #confirmDurableLength}, but also accepts a member with a hung disk. */
+  CompletableFuture<Boolean> confirmLength(BlockRecord block, ReplicaRecord member, long length);
 
   /** Completes once the storage nodes that this leader can expect have reported to it. */
   default CompletableFuture<Void> awaitStorageNodes() {

@@ -4,8 +4,8 @@ import io.chainfs.metadata.message.BlockRecord;
 import io.chainfs.metadata.message.Command;
 import io.chainfs.metadata.message.OpenFile;
 import io.chainfs.metadata.message.ReplicaRecord;
-import io.chainfs.metadata.service.context.Leader;
 import io.chainfs.metadata.service.context.LeaderContext;
+import io.chainfs.metadata.service.context.LeaderServices;
 import io.chainfs.metadata.service.runtime.RequestClass;
 import io.chainfs.protocol.message.AllocatePipelineRequest;
 import io.chainfs.protocol.message.Pipeline;
@@ -18,13 +18,13 @@ import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 
 /** A leader that registers three nodes, always places on them, and lets a test finish fencing. */
-final class FixedPlacementLeader implements Leader {
+final class FixedPlacementServices implements LeaderServices {
   private static final List<Long> STORAGE_IDS = List.of(1L, 2L, 3L);
 
   final LeaderContext context;
   final List<CompletableFuture<Void>> fences = new ArrayList<>();
 
-  FixedPlacementLeader(LeaderContext context) {
+  FixedPlacementServices(LeaderContext context) {
     this.context = context;
     for (long storageId : STORAGE_IDS) {
       RegisterNodeRequest.Builder request =
@@ -59,13 +59,13 @@ final class FixedPlacementLeader implements Leader {
   }
 
   @Override
-  public CompletableFuture<Boolean> queryLength(
+  public CompletableFuture<Boolean> confirmLength(
       BlockRecord block, ReplicaRecord member, long length) {
     return CompletableFuture.completedFuture(true);
   }
 
   @Override
-  public CompletableFuture<Boolean> queryStoredLength(
+  public CompletableFuture<Boolean> confirmDurableLength(
       BlockRecord block, ReplicaRecord member, long length) {
     return CompletableFuture.completedFuture(true);
   }
