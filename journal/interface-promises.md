@@ -120,8 +120,6 @@ A model that had not written them read every removed or changed line of the gate
 
 Model testers saw each of these once or rarely. None lost a byte.
 
-- `awaitData` returned false for a real close 1.15 s earlier, although the file had been reopened and had grown. The next call delivered the rest. A guess: `Follower.notifyWaiters` gives a late response to a waiter that began after its request.
 - After a kill of a whole cluster on overloaded cores, `cluster start` reported no writable node although all had registered, and two snapshots timed out. It recovered, and four more kills did not repeat it.
-- With a frozen source node, the lag of `sync --follow` read near zero while a log was 2.7 s behind.
 - An S3 Put with `If-Match` that races a delete sometimes gets a retryable 503 instead of 404.
 - A file at depth 256 cannot be restored from a snapshot with `cp -p`, because its path there exceeds the depth limit.

@@ -47,7 +47,6 @@ When 2,000 empty logs got their first bytes at once, their 2,000 jobs took 7 to 
 - Without `--follow --delete`, a renamed file is copied again.
 - An open log has no tag, so each restart, and each single sync, reads its whole prefix on both sides' disks.
 - A log that is over 8 MiB behind waits with the large files, of which eight are copied at a time.
-- Storage nodes that only the sync cannot reach enter the lag after up to 30 s.
 
 ## Equal CRCs
 

@@ -38,3 +38,14 @@ The follower of a deleted file gets `FILE_TRUNCATED` even if it had every byte, 
 Rejected: searching the directory by file ID, which finds unrelated files and misses one that was moved elsewhere or deleted.
 
 **Test.** `OutsideProgramsIT.pythonFollowerFinishesAFileThatIsRotatedWhileItIsDisconnected` rotates twice, and failed without the fix.
+
+## `awaitData` reported a close that an append had already followed
+
+**How it showed.** A model tester's `awaitData` returned false for a close 1.15 s earlier, although the file had been reopened and had grown. The next call delivered the rest.
+
+**Cause.** All waits share one poll, which outlives a wait that times out. The poll ended every wait when it saw the file change from open to closed, also one that began after its metadata read.
+For the same reason, a wait on a file already known to be closed could end at once, instead of waiting for an append.
+
+**Fix.** A close ends only a wait that has seen the file open, and only if the metadata read began after the wait. That costs at most one more read per close.
+
+**Test.** In `FollowerTest`, `lateReportOfACloseDoesNotEnd…` and `waitOnAFileKnownToBeClosed…` failed without the fix.

@@ -27,3 +27,12 @@ An independent model tester found these. `StatusPageTest` covers the first five,
 | Repair waited for a decommissioned node | Every unreachable node counted | Only those with replicas that await `repair.delay` count |
 | A raw RPC error without a leader | The search printed any error | A sentence for the three errors of an outage |
 | Paused figures stayed "1 s old" | The server rendered the age | The script advances it, and dims the figures |
+
+## The lag of a mirror read zero behind a frozen node
+
+- **Found by** a model tester. `chainfs_sync_lag_seconds` read near zero while a log was 2.7 s behind.
+- **Cause.** A log entered the lag when its bytes were found. A pending poll counted as proof that there were none, but a frozen or superseded member hides them for 3.2 s, and unreachable nodes did for 30 s.
+- **Fix.** `Follower` records when it last confirmed the length: by an open replica's answer, and without growth also by a metadata read that shows the same chain. A log's lag counts from the last confirmation that its copy covers.
+- **Cost.** The gauge is now an upper bound. With idle open logs it reads about 3 s, the length of their polls. Polls of 400 ms would cost 2,000 idle logs 5,000 metadata reads a second.
+- **Limit.** Growth is confirmed without metadata. A superseded member's last bytes can therefore lower the gauge until the sync has copied those of the new chain.
+- **Tests.** `SyncFaultsIT.lagIncludesTheSilenceOfFrozenSourceNodes` read 0.13 s after 4 s without the fix. The `lag…` cases of `FollowerTest` cover a frozen head, a new chain and a new block.

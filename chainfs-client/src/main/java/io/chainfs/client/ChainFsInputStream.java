@@ -334,6 +334,14 @@ public final class ChainFsInputStream extends InputStream {
             }));
   }
 
+  /**
+   * Returns the age of the oldest flush that may lie beyond the last awaited offset. A silent node
+   * may be frozen, so the age grows during each poll, also if the file is idle.
+   */
+  public Duration getFollowerLag() {
+    return reader.getFollowerLag();
+  }
+
   /** Has storage nodes read a range. No content is transferred. */
   public RangeChecksums getChecksums(long startOffset, long endOffset) throws IOException {
     checkOpen();

@@ -75,16 +75,15 @@ final class OpenLogs {
     return logCount.get();
   }
 
-  /** Returns when the oldest bytes that are not flushed to the destination were found. */
+  /** Returns the earliest time of a flush in the source that the destination may lack. */
   long findOldestChangeNanos() {
-    return logs.values().stream().mapToLong(log -> log.changeNanos).min().orElse(Job.NO_CHANGE);
+    return logs.values().stream().mapToLong(Log::getChangeNanos).min().orElse(Job.NO_CHANGE);
   }
 
   private final class Log {
     final String path;
     final FileCopy copy;
     final ChainFsInputStream input;
-    volatile long changeNanos = Job.NO_CHANGE;
     private CompletableFuture<?> increment = completedFuture(null);
     private boolean stopped;
 
@@ -94,9 +93,13 @@ final class OpenLogs {
       this.input = input;
     }
 
+    /** The log awaits an offset only after it has flushed the copy up to that offset. */
+    long getChangeNanos() {
+      return System.nanoTime() - input.getFollowerLag().toNanos();
+    }
+
     synchronized void awaitIncrement() {
       if (!stopped) {
-        changeNanos = Job.NO_CHANGE;
         long idleMillis = ThreadLocalRandom.current().nextLong(MIN_IDLE_MILLIS, MAX_IDLE_MILLIS);
         input
             .awaitDataAsync(copy.getLength(), Duration.ofMillis(idleMillis))
@@ -108,7 +111,6 @@ final class OpenLogs {
       if (stopped) {
         return;
       }
-      changeNanos = System.nanoTime();
       long missingBytes = length == null ? 0 : length - copy.getLength();
       if (missingBytes <= 0
           || missingBytes > MAX_INCREMENT_BYTES
@@ -121,7 +123,6 @@ final class OpenLogs {
           (flushed, copyError) -> {
             bufferPermits.release((int) missingBytes);
             if (copyError == null) {
-              changeNanos = System.nanoTime();
               long pauseMicros = Math.min(MAX_PAUSE_MICROS, PAUSE_MICROS_PER_LOG * getLogCount());
               CompletableFuture.delayedExecutor(pauseMicros, MICROSECONDS, Runnable::run)
                   .execute(this::awaitIncrement);
@@ -132,7 +133,7 @@ final class OpenLogs {
     }
 
     private void submitJob() {
-      jobSubmitter.accept(new Job(path, Job.Pool.LIVE, changeNanos));
+      jobSubmitter.accept(new Job(path, Job.Pool.LIVE, getChangeNanos()));
     }
 
     void stop() {

@@ -9,6 +9,8 @@ import io.chainfs.cli.cluster.LocalCluster;
 import io.chainfs.cli.cluster.LocalNode;
 import io.chainfs.cli.cluster.TemporaryCluster;
 import io.chainfs.cli.faults.ClusterRestore;
+import io.chainfs.cli.server.ServerRole;
+import io.chainfs.cli.support.Polling;
 import io.chainfs.cli.testing.CommandRunner.Execution;
 import io.chainfs.cli.testing.CommandRunner.Result;
 import io.chainfs.client.ChainFsClient;
@@ -20,6 +22,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.net.URI;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -98,6 +101,32 @@ class SyncFaultsIT extends SyncTestBase {
       }
     }
     assertTrashEmpty();
+  }
+
+  @Test
+  void lagIncludesTheSilenceOfFrozenSourceNodes() throws IOException {
+    try (PortReservations ports = new PortReservations()) {
+      String address = "127.0.0.1:" + ports.reserveNonEphemeralPorts(1);
+      try (ChainFsOutputStream log = source.create(root + "/log");
+          Execution unused = startSync("--follow", "--metrics-listen=" + address)) {
+        flushText(log, "first");
+        waitUntilMirrorHas("log", "first");
+        flushText(log, " second");
+        waitUntilMirrorHas("log", "first second");
+        List<LocalNode> nodes = PRIMARY.getCluster().getNodes(ServerRole.STORAGE);
+        for (LocalNode node : nodes) {
+          node.pause();
+        }
+        Polling.sleep(Duration.ofSeconds(4));
+        double lagSeconds = readLagSeconds(address);
+        for (LocalNode node : nodes) {
+          node.resume();
+        }
+
+        assertThat(lagSeconds).isGreaterThan(2);
+        waitUntil(() -> readLagSeconds(address) < 2);
+      }
+    }
   }
 
   @Test

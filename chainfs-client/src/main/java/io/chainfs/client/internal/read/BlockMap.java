@@ -188,7 +188,16 @@ final class BlockMap {
   /** Updates the open blocks from a metadata read that starts after this call. */
   CompletableFuture<Void> refreshTail() {
     long earlierFetchCount = startedTailFetchCount;
-    return fetchUnless(() -> lastAppliedTailFetch > earlierFetchCount, Long.MAX_VALUE);
+    return fetchUnless(() -> isTailNewerThan(earlierFetchCount), Long.MAX_VALUE);
+  }
+
+  long getStartedTailFetchCount() {
+    return startedTailFetchCount;
+  }
+
+  /** Returns whether {@link #getFile} comes from a fetch after the first {@code fetchCount}. */
+  boolean isTailNewerThan(long fetchCount) {
+    return lastAppliedTailFetch > fetchCount;
   }
 
   private CompletableFuture<Void> fetchUnless(BooleanSupplier satisfied, long offset) {

@@ -109,6 +109,14 @@ public final class FileReader {
   }
 
   /**
+   * Returns the age of the oldest flush that may lie beyond the last {@code position} of {@link
+   * #awaitGrowth}. Thread-safe.
+   */
+  public Duration getFollowerLag() {
+    return follower.getLag();
+  }
+
+  /**
    * Converts the blocks that overlap a range. An open block has the length that this reader knows.
    */
   public <T> CompletableFuture<List<T>> listBlocks(

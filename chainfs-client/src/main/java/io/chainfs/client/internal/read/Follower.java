@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Waits for the replicated length of a file to grow. It holds a long poll on a member of the last
@@ -22,7 +23,21 @@ final class Follower {
   /** Bounds the time that a frozen or superseded member can hide new bytes. */
   private static final Duration POLL_WAIT = Duration.ofMillis(400);
 
-  private record Waiter(long position, CompletableFuture<Long> result) {}
+  private static final class Waiter {
+    final long position;
+    final long earlierFetchCount;
+    final CompletableFuture<Long> result = new CompletableFuture<>();
+    boolean sawOpenFile;
+
+    Waiter(long position, BlockMap blocks) {
+      this.position = position;
+      earlierFetchCount = blocks.getStartedTailFetchCount();
+      sawOpenFile = blocks.getFile().getOpen();
+    }
+  }
+
+  /** At {@code nanos}, {@code block} had no further flushed bytes. It is null if none was open. */
+  private record Observation(@Nullable LocatedBlock block, long nanos) {}
 
   private final ReadContext context;
   private final BlockMap blocks;
@@ -33,10 +48,17 @@ final class Follower {
   private Duration maxPollWait = POLL_WAIT;
   private boolean blockWritable;
   private boolean polling;
+  private @Nullable Observation observation;
+  private long awaitedPosition;
+  private long confirmedLength;
+  private long confirmedNanos;
+  private volatile long caughtUpNanos;
 
   Follower(ReadContext context, BlockMap blocks) {
     this.context = context;
     this.blocks = blocks;
+    confirmedNanos = context.loop().nanoTime();
+    caughtUpNanos = confirmedNanos;
     retries = new RetrySchedule(context.loop());
   }
 
@@ -47,18 +69,26 @@ final class Follower {
     }
     blocks.startFollowing();
     blocks.markConsumed(position);
+    awaitedPosition = position;
+    updateCaughtUpTime();
     if (blocks.getReplicatedLength() > position) {
       return completedFuture(blocks.getReplicatedLength());
     }
-    Waiter waiter = new Waiter(position, new CompletableFuture<>());
+    Waiter waiter = new Waiter(position, blocks);
     EventLoop.Timer timer =
         context
             .loop()
-            .schedule(timeout, () -> waiter.result().complete(blocks.getReplicatedLength()));
+            .schedule(timeout, () -> waiter.result.complete(blocks.getReplicatedLength()));
     waiters.add(waiter);
-    waiter.result().whenComplete((length, error) -> timer.cancel());
+    waiter.result.whenComplete((length, error) -> timer.cancel());
     startPoll();
-    return waiter.result();
+    return waiter.result;
+  }
+
+  /** Thread-safe. */
+  Duration getLag() {
+    long startNanos = caughtUpNanos;
+    return Duration.ofNanos(context.loop().nanoTime() - startNanos);
   }
 
   void setMaxPollWait(Duration wait) {
@@ -66,11 +96,11 @@ final class Follower {
   }
 
   void failWaiters(Throwable error) {
-    List.copyOf(waiters).forEach(waiter -> waiter.result().completeExceptionally(error));
+    List.copyOf(waiters).forEach(waiter -> waiter.result.completeExceptionally(error));
   }
 
   private void startPoll() {
-    waiters.removeIf(waiter -> waiter.result().isDone());
+    waiters.removeIf(waiter -> waiter.result.isDone());
     if (polling || waiters.isEmpty()) {
       return;
     }
@@ -81,9 +111,13 @@ final class Follower {
         .thenCompose(
             writable -> {
               blockWritable = writable;
-              return blocks.getReplicatedLength() > previousLength || !refresh.isDone()
-                  ? completedFuture(null)
-                  : refreshBlocks();
+              if (blocks.getReplicatedLength() <= previousLength) {
+                return refresh.isDone() ? refreshBlocks() : completedFuture(null);
+              }
+              if (writable) {
+                confirmLength(observation);
+              }
+              return completedFuture(null);
             })
         .whenComplete(
             (polled, error) -> {
@@ -103,18 +137,46 @@ final class Follower {
    */
   private CompletableFuture<Void> refreshBlocks() {
     boolean wasWritable = blockWritable;
+    Observation lastObservation = observation;
     refresh = blocks.refreshTail();
     CompletableFuture<Void> result = new CompletableFuture<>();
     EventLoop.Timer timer = context.loop().schedule(POLL_WAIT, () -> result.complete(null));
     refresh.whenComplete(
         (refreshed, error) -> {
           timer.cancel();
-          if (error != null && !((wasWritable || blockWritable) && isOutage(error))) {
+          if (error == null) {
+            confirmLength(lastObservation);
+          } else if (!((wasWritable || blockWritable) && isOutage(error))) {
             failWaiters(error);
           }
           result.complete(null);
         });
     return result;
+  }
+
+  /** An observation of a superseded chain, or of a block that has a successor, proves nothing. */
+  private void confirmLength(@Nullable Observation candidate) {
+    long length = blocks.getReplicatedLength();
+    if (candidate != null
+        && candidate.nanos() - confirmedNanos > 0
+        && isSameChain(candidate.block(), blocks.findBlock(length))) {
+      confirmedLength = length;
+      confirmedNanos = candidate.nanos();
+      updateCaughtUpTime();
+    }
+  }
+
+  private void updateCaughtUpTime() {
+    if (awaitedPosition >= confirmedLength) {
+      caughtUpNanos = confirmedNanos;
+    }
+  }
+
+  private static boolean isSameChain(@Nullable LocatedBlock first, @Nullable LocatedBlock second) {
+    if (first == null || second == null) {
+      return first == null && second == null;
+    }
+    return first.getBlockId() == second.getBlockId() && first.getStamp() == second.getStamp();
   }
 
   private static boolean isOutage(Throwable error) {
@@ -131,16 +193,27 @@ final class Follower {
     if (block == null) {
       // Only a caller with a watch, which reports the next block, lets the wait grow.
       return (pollWait.equals(POLL_WAIT) ? retries.awaitBackoff() : context.loop().sleep(pollWait))
-          .thenApply(elapsed -> false);
+          .thenApply(
+              elapsed -> {
+                observation = new Observation(null, context.loop().nanoTime());
+                return false;
+              });
     }
     RetrySchedule poll = new RetrySchedule(context.loop());
-    return new ReplicatedLengthPoll(context, blocks, block, pollWait)
+    ReplicatedLengthPoll lengthPoll = new ReplicatedLengthPoll(context, blocks, block, pollWait);
+    return lengthPoll
         .start()
         .thenCompose(
-            writable ->
-                blocks.getReplicatedLength() > length || poll.hasElapsed(POLL_WAIT.dividedBy(2))
-                    ? completedFuture(writable)
-                    : retries.awaitBackoff().thenApply(elapsed -> writable));
+            writable -> {
+              observation =
+                  lengthPoll.isLengthCurrent()
+                      ? new Observation(block, context.loop().nanoTime())
+                      : null;
+              return blocks.getReplicatedLength() > length
+                      || poll.hasElapsed(POLL_WAIT.dividedBy(2))
+                  ? completedFuture(writable)
+                  : retries.awaitBackoff().thenApply(elapsed -> writable);
+            });
   }
 
   private void notifyWaiters(long previousLength, boolean wasOpen) {
@@ -153,8 +226,12 @@ final class Follower {
       pollWait = Collections.min(List.of(pollWait.multipliedBy(2), maxPollWait));
     }
     for (Waiter waiter : List.copyOf(waiters)) {
-      if (length > waiter.position() || (wasOpen && !open)) {
-        waiter.result().complete(length);
+      waiter.sawOpenFile |= open;
+      // A fetch from before the wait can report a close that an append has already followed.
+      boolean closed =
+          waiter.sawOpenFile && !open && blocks.isTailNewerThan(waiter.earlierFetchCount);
+      if (length > waiter.position || closed) {
+        waiter.result.complete(length);
       }
     }
   }

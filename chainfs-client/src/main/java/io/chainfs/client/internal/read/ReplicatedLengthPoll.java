@@ -19,6 +19,7 @@ final class ReplicatedLengthPoll {
   private final LengthQuery query;
   private final CompletableFuture<Void> result = new CompletableFuture<>();
   private boolean writable;
+  private boolean lengthCurrent;
   private int answerCount;
   private int completedCallCount;
   private long shortestLength = Long.MAX_VALUE;
@@ -40,15 +41,22 @@ final class ReplicatedLengthPoll {
         .thenAccept(
             answer -> {
               if (answer.getReplicated()) {
+                lengthCurrent = true;
                 acceptLength(answer.getLength());
                 result.complete(null);
               } else if (answer.getLength() > knownLength) {
                 askAllMembers();
               } else {
+                lengthCurrent = true;
                 result.complete(null);
               }
             });
     return result.thenApply(polled -> writable);
+  }
+
+  /** Returns whether an open replica has answered, and its answer has left no bytes unconfirmed. */
+  boolean isLengthCurrent() {
+    return writable && lengthCurrent;
   }
 
   /** No member knows the others' lengths with fan-out, after a restart, or without the head. */
@@ -82,6 +90,7 @@ final class ReplicatedLengthPoll {
   private void acceptLength(long length) {
     blocks.raiseReplicatedLength(block, length);
     if (length > knownLength) {
+      lengthCurrent = true;
       result.complete(null);
     }
   }

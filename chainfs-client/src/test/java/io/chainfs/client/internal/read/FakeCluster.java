@@ -75,6 +75,9 @@ final class FakeCluster {
   boolean fileDeleted;
   int locateCount;
 
+  /** The time between the leader's read of the blocks and its response. */
+  Duration locateDelay = Duration.ZERO;
+
   private final int blockSize;
   private long nextBlockId = 1;
 
@@ -86,7 +89,13 @@ final class FakeCluster {
     SimulatedProcess metadata = simulation.startProcess("metadata");
     RpcServer server = new RpcServer(metadata.getEventLoop());
     server.register(
-        NamespaceMethods.LOCATE_BLOCKS, (peer, request) -> completedFuture(locateBlocks(request)));
+        NamespaceMethods.LOCATE_BLOCKS,
+        (peer, request) -> {
+          LocateBlocksResponse page = locateBlocks(request);
+          return locateDelay.isZero()
+              ? completedFuture(page)
+              : metadata.getEventLoop().sleep(locateDelay).thenApply(elapsed -> page);
+        });
     server.register(
         NamespaceMethods.GET_STATUS, (peer, request) -> completedFuture(getFile().build()));
     server.register(

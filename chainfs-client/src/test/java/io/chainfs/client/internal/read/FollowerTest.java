@@ -64,6 +64,34 @@ class FollowerTest {
   }
 
   @Test
+  void lateReportOfACloseDoesNotEndAWaitThatBeganAfterAnAppend() {
+    requestDelayedClose();
+    cluster.addOpenBlock(50);
+
+    assertThat(simulation.await(reader.awaitGrowth(100, TIMEOUT))).isEqualTo(150);
+  }
+
+  @Test
+  void lateReportOfACloseEndsTheWaitOnceConfirmed() {
+    requestDelayedClose();
+
+    assertThat(cluster.measureDuration(() -> simulation.await(reader.awaitGrowth(100, TIMEOUT))))
+        .isLessThan(Duration.ofSeconds(2));
+    assertThat(reader.getFile().getOpen()).isFalse();
+  }
+
+  @Test
+  void waitOnAFileKnownToBeClosedOutlastsAnEarlierPoll() {
+    cluster.nodes.forEach(node -> node.process.pause());
+    simulation.await(reader.awaitGrowth(100, Duration.ofMillis(10)));
+    closeFile(firstBlock, 100);
+    simulation.await(reader.refreshMetadata());
+    cluster.nodes.forEach(node -> node.process.resume());
+
+    followChange(() -> cluster.addOpenBlock(50), 150);
+  }
+
+  @Test
   void idleFollowerTimesOutAndStopsPolling() {
     assertThat(followChange(() -> {}, 100)).isGreaterThan(TIMEOUT.dividedBy(2));
     simulation.runFor(Duration.ofMinutes(1));
@@ -89,6 +117,46 @@ class FollowerTest {
   void leavesSupersededMembersThatStillAnswer() {
     assertThat(followChange(() -> cluster.moveBlock(firstBlock, 200), 200))
         .isLessThan(Duration.ofMillis(600));
+  }
+
+  @Test
+  void lagCoversAFlushThatAFrozenHeadHides() {
+    assertLagCoversChange(
+        () -> {
+          cluster.nodes.get(0).process.pause();
+          firstBlock.flush(200);
+        });
+  }
+
+  @Test
+  void lagCoversAFlushThatSupersededMembersHide() {
+    assertLagCoversChange(() -> cluster.moveBlock(firstBlock, 200));
+  }
+
+  @Test
+  void lagCoversAFlushInANewBlock() {
+    followChange(() -> firstBlock.flush(BLOCK_BYTES), BLOCK_BYTES);
+
+    assertLagCoversChange(() -> cluster.addOpenBlock(10));
+  }
+
+  @Test
+  void lagGrowsWhileNoMemberAnswers() {
+    cluster.nodes.forEach(node -> node.process.pause());
+    simulation.await(reader.awaitGrowth(100, TIMEOUT));
+
+    assertThat(reader.getFollowerLag()).isGreaterThanOrEqualTo(TIMEOUT);
+  }
+
+  @Test
+  void lagOfABusyFileStaysSmall() {
+    for (int length = 101; length < 200; length++) {
+      CompletableFuture<Long> growth = reader.awaitGrowth(length - 1, TIMEOUT);
+      simulation.runFor(Duration.ofMillis(5));
+      firstBlock.flush(length);
+      simulation.await(growth);
+      assertThat(reader.getFollowerLag()).isLessThan(Duration.ofMillis(50));
+    }
   }
 
   @Test
@@ -130,6 +198,36 @@ class FollowerTest {
     assertThat(cluster.verifyContent(reader)).isEqualTo(60);
     assertThat(simulation.await(reader.awaitGrowth(60, TIMEOUT))).isEqualTo(560);
     assertThat(cluster.verifyContent(reader)).isEqualTo(560);
+  }
+
+  /** Applies a change when the polls have slowed down, and checks the lag until it is delivered. */
+  private void assertLagCoversChange(Runnable change) {
+    Duration maxPollWait = Duration.ofMillis(3200);
+    reader.setMaxPollWait(maxPollWait);
+    CompletableFuture<Long> growth = reader.awaitGrowth(reader.getLength(), TIMEOUT);
+    simulation.runFor(Duration.ofSeconds(10));
+    assertThat(reader.getFollowerLag()).isLessThan(maxPollWait);
+
+    Duration delay =
+        cluster.measureDuration(
+            () -> {
+              change.run();
+              simulation.await(growth);
+            });
+
+    assertThat(delay).isGreaterThan(Duration.ofSeconds(1));
+    assertThat(reader.getFollowerLag()).isGreaterThanOrEqualTo(delay);
+    simulation.await(reader.awaitGrowth(reader.getLength(), Duration.ofSeconds(1)));
+    assertThat(reader.getFollowerLag()).isLessThan(Duration.ofSeconds(1));
+  }
+
+  /** Leaves a response in flight that reports the file as closed, and no waiter. */
+  private void requestDelayedClose() {
+    closeFile(firstBlock, 100);
+    cluster.locateDelay = Duration.ofMillis(300);
+    simulation.await(reader.awaitGrowth(100, Duration.ofMillis(100)));
+    assertThat(cluster.locateCount).isEqualTo(2);
+    cluster.locateDelay = Duration.ZERO;
   }
 
   private void closeFile(Block lastBlock, int length) {
