@@ -28,8 +28,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Drives several stores on real files, without a network. Each log appends 300 bytes every 5 ms,
- * open-loop, and every byte that is read is verified. docs/internals/storage.md shows how to run
- * it.
+ * open-loop, and every byte that is read is verified. chainfs-storage/benchmark-store runs it.
  */
 public final class StoreBenchmark {
   /** What happens to the bytes of a log. */

@@ -18,6 +18,10 @@ import java.util.UUID;
  * Compares the directories that a node presents with the records. A node serves only from its
  * recorded set or a superset, and only an operator removes or changes an element.
  *
+ * <p>A data directory that is older than the journal records is a changed element. An older journal
+ * is a rollback, which needs no operator. A node that loses its mounts, its address and its host
+ * name at once looks new.
+ *
  * @param record the node's committed record, or the default instance
  * @param displacedNodes the stopped nodes whose address or directories the node would take
  */

@@ -11,7 +11,14 @@ import io.chainfs.protocol.ChainFsException;
 import io.chainfs.protocol.message.RetentionRule;
 import io.chainfs.protocol.message.SetRetentionRequest;
 
-/** Sets retention rules and deletes the files that they expire. */
+/**
+ * Sets retention rules and deletes the files that they expire.
+ *
+ * <p>The deepest rule applies, and only to closed files. A file must be old enough by both the wall
+ * clock and the cluster's uptime, so a wrong clock expires nothing early, and downtime delays
+ * expiry. If a client has set the modification time, only a rule without the trash has a second
+ * clock, which follows the wall clock but runs no faster than the uptime.
+ */
 public final class RetentionCommands {
   private static final long MIN_AGE_MILLIS = 1000;
 

@@ -11,7 +11,24 @@ import io.chainfs.protocol.message.SetAttributesRequest;
 import io.chainfs.transport.PeerIdentity;
 import java.util.Locale;
 
-/** POSIX owner, group and mode checks. They apply only to authenticated peers of role USER. */
+/**
+ * POSIX owner, group and mode checks. They apply only to authenticated peers of role USER.
+ *
+ * <p>Besides execute access to all ancestors, an operation needs:
+ *
+ * <ul>
+ *   <li>Read, also by file ID: read access. List and usage: read and execute access.
+ *   <li>Create, delete, rename: write access to the parents. The sticky bit applies.
+ *   <li>Append, truncate, overwrite, recovery of another user's lease: write access to the file.
+ *   <li>Concat: write access to the target, and the access to read and delete the sources.
+ *   <li>Recursive delete, or a move below a stricter retention rule: the access of {@code rm -r}.
+ *   <li>Set times: ownership or write access. Backdating a file below a retention rule also needs
+ *       the access to delete it.
+ *   <li>Set mode or group: ownership, and membership of the new group.
+ *   <li>Restore from the trash: being the entry's user, and write access to the new parent.
+ *   <li>Set owner, quota or retention: the role ADMIN.
+ * </ul>
+ */
 public final class Permissions {
   public static final int READ = 4;
   public static final int WRITE = 2;
