@@ -1,6 +1,6 @@
 /*
  * One open block on four nodes: writes, chain changes, the standby, lease recovery and readers.
- * docs/internals/testing.md has the bounds, and journal/protocol-model.md the abstractions.
+ * journal/protocol-model.md has the bounds and the abstractions.
  *
  * A message has no queue. Its handler is a step that is enabled from the time of sending, so every
  * delay, reordering and loss occurs.
