@@ -8,6 +8,7 @@ $FIRST and $SECOND have the default options, and $CACHED has --allow-page-cache.
 
 import contextlib
 import errno
+import functools
 import mmap
 import os
 import random
@@ -174,6 +175,31 @@ class MountTest(unittest.TestCase):
                 os.write(writer, b"abc")
                 os.ftruncate(writer, 1)
                 self.assertEqual(os.lseek(writer, 0, os.SEEK_END), 1)
+
+    def test_end_of_file_beside_stat_calls_follows_truncations_and_flushes(self) -> None:
+        writer = self.open_file(self.file, APPEND | os.O_DSYNC)
+        for path in (self.remote_file, self.cached / "file"):
+            reader = self.open_file(path, os.O_RDONLY)
+            with self.repeat_calls(path.stat, *[functools.partial(os.fstat, reader)] * 3):
+                for index in range(30):
+                    os.write(writer, b"x" * 10)
+                    os.fstat(reader)
+                    os.ftruncate(writer, 1)
+                    for length in range(2, 2 + index % 3):
+                        os.write(writer, b"x")
+                        self.assertEqual(os.lseek(reader, 0, os.SEEK_END), length)
+                    self.assertEqual(os.lseek(reader, 0, os.SEEK_END), 1 + index % 3)
+
+    def test_end_of_file_after_a_remote_truncation_needs_no_path(self) -> None:
+        self.file.write_bytes(b"0123456789")
+        reader = self.open_file(self.remote_file, os.O_RDONLY)
+        os.truncate(self.file, 4)
+        rotated = self.file.rename(self.first / "rotated")
+        self.assertEqual(os.lseek(reader, 0, os.SEEK_END), 4)
+        os.truncate(rotated, 2)
+        self.assertEqual(os.fstat(reader).st_size, 2)
+        rotated.unlink()
+        self.assertEqual(os.lseek(reader, 0, os.SEEK_END), 2)
 
     def test_copies_fall_back_to_read(self) -> None:
         content = random.Random(1).randbytes(5_000_003)

@@ -2,6 +2,8 @@ package io.chainfs.mount;
 
 import io.chainfs.mount.fuse.Attributes;
 import io.chainfs.mount.fuse.FuseConnection;
+import java.io.IOException;
+import java.util.OptionalLong;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -15,12 +17,21 @@ final class KernelCache {
 
   private final FuseConnection connection;
   private final NodeTable nodes;
+  private final PathResolver resolver;
+  private final InodeRefresher refresher;
   private final boolean allowPageCache;
   private final AtomicBoolean refusalLogged = new AtomicBoolean();
 
-  KernelCache(FuseConnection connection, NodeTable nodes, boolean allowPageCache) {
+  KernelCache(
+      FuseConnection connection,
+      NodeTable nodes,
+      PathResolver resolver,
+      InodeRefresher refresher,
+      boolean allowPageCache) {
     this.connection = connection;
     this.nodes = nodes;
+    this.resolver = resolver;
+    this.refresher = refresher;
     this.allowPageCache = allowPageCache;
   }
 
@@ -38,36 +49,63 @@ final class KernelCache {
     return allowPageCache;
   }
 
-  /**
-   * Must precede a reply with {@code attributes}. The kernel ignores that reply's length if it has
-   * applied a concurrent, possibly older one, and {@code lseek} and {@code sendfile} would use
-   * that.
-   *
-   * @param startNanos a time before {@code attributes} were read
-   */
-  void publishLength(Attributes attributes, long startNanos) {
-    // The kernel removes a padded page only if it takes the new length from a reply.
-    if (allowPageCache || attributes.directory()) {
-      return;
+  /** Returns the attributes for the reply to a lookup, and adds a reference to their node. */
+  Attributes lookUpEntry(Node parent, String name) throws IOException {
+    Node aliased = parent.id == NodeTable.ROOT_ID ? refresher.findNode(name) : null;
+    if (aliased != null) {
+      nodes.addReference(aliased);
+      return aliased.attributes.withLength(aliased.kernelLength.getPublishedLength());
     }
-    Node node = nodes.findNode(attributes.inodeNumber());
-    if (node != null) {
-      synchronized (node) {
-        if (startNanos - node.truncationNanos > 0) {
-          if (attributes.length() > 0 && attributes.length() != node.publishedLength) {
-            connection.raiseLength(node.id, attributes.length());
-          }
-          node.publishedLength = attributes.length();
-        }
-      }
+    long startNanos = System.nanoTime();
+    Attributes attributes = resolver.lookUpEntry(parent, name);
+    try {
+      return publishLength(nodes.getNode(attributes.inodeNumber()), attributes, startNanos);
+    } catch (IOException e) {
+      nodes.removeReferences(attributes.inodeNumber(), 1);
+      throw e;
     }
   }
 
-  /** Must precede the reply to a truncation, so that no earlier length is published after it. */
-  void recordTruncation(Node node) {
-    synchronized (node) {
-      node.truncationNanos = System.nanoTime();
-      node.publishedLength = 0;
+  /**
+   * Returns the attributes for a reply. The kernel ignores that reply's length if it has applied a
+   * concurrent, possibly older one, and {@code lseek} and {@code sendfile} would use that.
+   *
+   * @param startNanos a time before {@code attributes} were read
+   */
+  Attributes publishLength(Node node, Attributes attributes, long startNanos) throws IOException {
+    if (attributes.directory()) {
+      return attributes;
+    }
+    while (true) {
+      OptionalLong length =
+          node.kernelLength.publishLength(
+              attributes.length(), startNanos, increased -> raiseLength(node, increased));
+      if (length.isPresent()) {
+        return attributes.withLength(length.getAsLong());
+      }
+      startNanos = System.nanoTime();
+      attributes = resolver.readAttributes(node);
+    }
+  }
+
+  /**
+   * Must follow {@link #publishLength} in a request of {@code lseek}, which returns the kernel's
+   * length instead of the reply's. Its caller holds the inode's lock, which excludes local changes.
+   */
+  void refreshLength(Node node) throws IOException {
+    OptionalLong version = node.kernelLength.findUnrefreshedVersion();
+    if (version.isPresent()) {
+      refresher.refreshInode(node);
+      node.kernelLength.recordRefresh(version.getAsLong());
+    }
+  }
+
+  private void raiseLength(Node node, long length) {
+    if (!allowPageCache) {
+      connection.raiseLength(node.id, length);
+    } else if (node.writer == null) {
+      // The kernel removes a padded page only if it takes the new length from a reply.
+      node.kernelLength.requireRefresh();
     }
   }
 }

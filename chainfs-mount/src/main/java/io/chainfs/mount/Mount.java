@@ -51,8 +51,11 @@ public final class Mount implements Closeable {
     PathResolver resolver = new PathResolver(client, nodes);
     leases = new Leases(nodes, resolver, mountPoint.getIdentity());
     connection = new FuseConnection(mountPoint, readOnly, allowOther);
+    InodeRefresher refresher = new InodeRefresher(mountPoint.getDirectory());
+    KernelCache kernelCache =
+        new KernelCache(connection, nodes, resolver, refresher, allowPageCache);
     connection.startWorkers(
-        new RequestDispatcher(connection, client, nodes, resolver, leases, allowPageCache));
+        new RequestDispatcher(connection, client, nodes, resolver, leases, kernelCache));
     timer.scheduleWithFixedDelay(
         leases::writeBack,
         WRITE_BACK_INTERVAL_SECONDS,

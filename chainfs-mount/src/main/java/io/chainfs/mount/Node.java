@@ -19,6 +19,8 @@ final class Node {
   /** Increases when the content may have been replaced, so that readers check for a truncation. */
   final AtomicLong contentVersion = new AtomicLong();
 
+  final KernelLength kernelLength;
+
   /** Null for the root. */
   volatile @Nullable Location location;
 
@@ -31,12 +33,6 @@ final class Node {
   /** The kernel's lookups, plus one for each unfinished writer. Guarded by {@link NodeTable}. */
   long referenceCount;
 
-  /** When this mount last truncated the file. Guarded by this node's monitor. */
-  long truncationNanos = System.nanoTime() - Long.MAX_VALUE / 2;
-
-  /** The last length that the kernel was given. Guarded by this node's monitor. */
-  long publishedLength;
-
   /** The greatest length of the present content that this mount has seen, or -1. */
   private long seenLength = -1;
 
@@ -46,7 +42,7 @@ final class Node {
   Node(long id, Attributes attributes) {
     this.id = id;
     this.attributes = attributes;
-    publishedLength = attributes.length();
+    kernelLength = new KernelLength(attributes.length(), System.nanoTime());
   }
 
   /** Returns whether only the file's open blocks can tell if its writer has flushed. */

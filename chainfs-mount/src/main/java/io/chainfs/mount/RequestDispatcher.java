@@ -62,14 +62,14 @@ final class RequestDispatcher implements FuseConnection.Handler {
       NodeTable nodes,
       PathResolver resolver,
       Leases leases,
-      boolean allowPageCache) {
+      KernelCache kernelCache) {
     this.connection = connection;
     this.client = client;
     this.nodes = nodes;
     this.resolver = resolver;
     namespace = new NamespaceOperations(client, nodes, resolver, leases, new RefusedRenames());
     files = new OpenFiles(client, nodes, resolver, leases);
-    kernelCache = new KernelCache(connection, nodes, allowPageCache);
+    this.kernelCache = kernelCache;
   }
 
   @Override
@@ -132,16 +132,18 @@ final class RequestDispatcher implements FuseConnection.Handler {
 
   private ByteBuffer runNodeOperation(Request request, Node node) throws IOException {
     ByteBuffer body = request.body();
-    long startNanos = System.nanoTime();
     return switch (request.opcode()) {
-      case LOOKUP -> {
-        Attributes attributes = resolver.lookUpEntry(node, request.readName(0));
-        kernelCache.publishLength(attributes, startNanos);
-        yield Replies.encodeEntry(attributes);
-      }
+      case LOOKUP -> Replies.encodeEntry(kernelCache.lookUpEntry(node, request.readName(0)));
       case GETATTR -> {
-        Attributes attributes = readAttributes(node, body);
-        kernelCache.publishLength(attributes, startNanos);
+        // With direct I/O, only lseek names a handle.
+        boolean hasHandle = (body.getInt(0) & FUSE_GETATTR_FH) != 0 && !node.attributes.directory();
+        LeasedWriter writer = hasHandle ? files.getFile(body.getLong(8)).writer() : null;
+        long startNanos = System.nanoTime();
+        Attributes attributes =
+            kernelCache.publishLength(node, readAttributes(node, writer), startNanos);
+        if (hasHandle) {
+          kernelCache.refreshLength(node);
+        }
         yield Replies.encodeAttributes(attributes);
       }
       case SETATTR -> {
@@ -150,8 +152,9 @@ final class RequestDispatcher implements FuseConnection.Handler {
         LeasedWriter writer = handleId == null ? null : files.getFile(handleId).writer();
         Attributes attributes = namespace.changeAttributes(node, change, writer);
         if (change.length() != null) {
-          kernelCache.recordTruncation(node);
+          node.kernelLength.recordTruncation();
         }
+        node.kernelLength.recordAssignment(attributes.length());
         yield Replies.encodeAttributes(attributes);
       }
       case ACCESS -> checkAccess(node.attributes, body.getInt(0));
@@ -159,7 +162,7 @@ final class RequestDispatcher implements FuseConnection.Handler {
         namespace.recordOpen(request.threadId(), node);
         OpenFile file = files.openFile(node, body.getInt(0));
         if ((body.getInt(0) & O_TRUNC) != 0) {
-          kernelCache.recordTruncation(node);
+          node.kernelLength.recordTruncation();
         }
         yield Replies.encodeOpen(file.handleId(), file.writer() != null);
       }
@@ -197,12 +200,14 @@ final class RequestDispatcher implements FuseConnection.Handler {
 
   private void writeData(Request request, Worker worker) throws IOException {
     ByteBuffer body = request.body();
-    LeasedWriter writer = requireNonNull(getFile(request).writer());
+    OpenFile file = getFile(request);
+    LeasedWriter writer = requireNonNull(file.writer());
     int byteCount = body.getInt(16);
     int flags = body.getInt(32);
     // The kernel computes the offset of an append from a length that may be outdated.
     Long offset = (flags & O_APPEND) != 0 ? null : body.getLong(8);
     writer.writeData(offset, body.slice(40, byteCount), worker::prepareToBlock);
+    file.node().kernelLength.recordAssignment(body.getLong(8) + byteCount);
     // Without the page cache, the kernel sends no FSYNC for O_SYNC.
     replyWhenDurable(
         request, (flags & O_DSYNC) != 0 ? writer : null, Replies.encodeWrite(byteCount));
@@ -223,14 +228,11 @@ final class RequestDispatcher implements FuseConnection.Handler {
     worker.sendData(request, target.position());
   }
 
-  private Attributes readAttributes(Node node, ByteBuffer body) throws IOException {
+  private Attributes readAttributes(Node node, @Nullable LeasedWriter writer) throws IOException {
     // A log's lseek to its end must not wait for the metadata service, since its flush does not.
-    if ((body.getInt(0) & FUSE_GETATTR_FH) != 0 && !node.attributes.directory()) {
-      LeasedWriter writer = files.getFile(body.getLong(8)).writer();
-      if (writer != null && !writer.hasFailed()) {
-        // The stored length may precede the truncation of the open.
-        return writer.addLocalChanges(node.attributes.withLength(0), /* leased= */ true);
-      }
+    if (writer != null && !writer.hasFailed()) {
+      // The stored length may precede the truncation of the open.
+      return writer.addLocalChanges(node.attributes.withLength(0), /* leased= */ true);
     }
     return resolver.readAttributes(node);
   }

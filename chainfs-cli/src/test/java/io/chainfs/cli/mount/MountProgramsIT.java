@@ -4,6 +4,7 @@ import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeFalse;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.chainfs.bench.support.MountProcess;
 import io.chainfs.bench.support.Tasks;
@@ -127,9 +128,23 @@ class MountProgramsIT {
     assertThat(byteCount).as("byte count at the former end").isEqualTo("3");
   }
 
+  @Test
+  @ExpectedFailure("byte count at the former end")
+  void copyFileRangeAtTheFormerEndSeesARemoteFlush() throws IOException {
+    String script =
+        """
+        printf old >log
+        exec 3<"$SECOND/log" 4>"$SECOND/copy"
+        printf new >>log
+        python3 -c 'import os; print(os.copy_file_range(3, 4, 100, 3))' 2>&1 | tail -1
+        """;
+    String result = runScript(script).strip();
+    assumeTrue(result.equals("0"), "this kernel's copy_file_range asks the mount");
+    assertThat(result).as("byte count at the former end").isEqualTo("3");
+  }
+
   /** The pause delays a reply with the former length until the request of lseek is queued. */
   @Test
-  @ExpectedFailure("end of file after a remote truncation")
   void endOfFileBesideDelayedStatCallsSeesARemoteTruncation() throws IOException {
     String script =
         """

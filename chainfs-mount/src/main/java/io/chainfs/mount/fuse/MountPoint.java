@@ -91,6 +91,10 @@ public final class MountPoint {
     return identity;
   }
 
+  public Path getDirectory() {
+    return directory;
+  }
+
   /** Attaches a new connection, and returns its descriptor. */
   int mount(boolean readOnly, boolean allowOther) throws IOException {
     int descriptor =
