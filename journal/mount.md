@@ -82,8 +82,50 @@ That did not end the stale length, because an applied reply raises the version t
 | A store of the last byte | Rejected: if it is the first of its page, the page becomes valid |
 | A store of one byte from a null address, before each reply with a new length | Chosen (`KernelCache`): 0 of 672. The kernel raises the length, which also voids older replies, and then fails with `EFAULT`. It leaves an invalid, reclaimable page. A kernel that copied first would just use the reply. |
 
-`test_copy_beside_a_sendfile_reader_has_every_flush` and `test_end_of_file_beside_stat_calls_has_every_flush` failed before. Two cases remain, each with an expected failure.
-`sendfile` without an `fstat` sends no request at the last known length. And no notification lowers a length, so a reply from before a remote truncation can still void a later one.
+`test_copy_beside_a_sendfile_reader_has_every_flush` and `test_end_of_file_beside_stat_calls_has_every_flush` failed before. Two cases remained: the next two sections.
+
+### The end of file after a remote truncation
+
+`lseek` to the end returned the former length when a `stat` reply from before the truncation was applied after `lseek` had begun. That voids the reply to `lseek`, which then returns `i_size`, and no notification lowers `i_size`.
+By the source, growth after the truncation has the same race: a store below `i_size` raises no version, so a delayed smaller length wins.
+
+| Option | Result |
+|---|---|
+| Order the replies, or read an outdated one again | Necessary, but not enough: the caller applies a reply, and can be preempted for any time after the mount has written it |
+| An error that makes the kernel retry | Rejected: `fuse_file_llseek` does not retry after `ESTALE`, and `/dev/fuse` refuses `ERESTARTSYS` |
+| `FUSE_NOTIFY_INVAL_INODE` before the reply | Rejected: it voids the reply to `lseek` too, and leaves `i_size` |
+| Fail the first `lseek` after each decrease | Rejected: the mount cannot see whether the race happened, so Python's `open(path, "a")` would fail after a remote rewrite |
+| A `stat` of the file's path while `lseek` waits | Rejected: a rotated file has no known path |
+| A `stat` of a temporary alias in the root, by a child process | Chosen (`InodeRefresher`). A thread of the mount could not exit if it were killed during that call. |
+
+`KernelLength` gives out lengths in the order in which their reads began, and notes each decrease. The next `lseek` then waits for the child, whose `stat` sends `LOOKUP` and `GETATTR` in sequence.
+Either the first is applied or another reply has voided it. Both raise the version, which voids every earlier reply, so `i_size` ends with a length that was read after `lseek` began.
+If the child fails or takes 5 s, `lseek` fails with `ESTALE`. With `--allow-page-cache`, which sends no stores, remote growth takes the same path.
+
+A script paused the reading mount during each truncation, beside four `stat` loops, and appended 0 to 2 bytes. Before, 26 of 600 calls were wrong. Afterwards none of 600 was wrong or failed, with or without `--allow-page-cache`.
+The first `lseek` after a truncation took 6.7 ms and the next 1.0 ms (medians of 50, load average 150, Linux 7.3.0).
+The tests are `endOfFileBesideDelayedStatCallsSeesARemoteTruncation`, which was the expected failure, two `test_end_of_file` cases and `KernelLengthTest`.
+
+### Copies at the last known end of file
+
+The mount cannot fix this by any reply or notification. From the source of Debian's 6.12.124:
+
+1. `filemap_splice_read` returns 0 if the offset is at least `i_size`, before any request. `generic_copy_file_checks` shortens `copy_file_range` in the same way.
+2. `lseek` to the end returns that same `i_size` (`generic_file_llseek`), and sends nothing afterwards. So a right `lseek` leaves `i_size` at the end of file.
+3. If the mount is paused then, and another machine flushes, the copy returns 0. This needs only one descriptor, so an inode for each open does not help.
+
+`do_splice_read` bypasses the check only for DAX and for `O_DIRECT`, which the caller sets. No `FOPEN` flag but passthrough selects another path.
+
+| Way out | Rejected because |
+|---|---|
+| Each flush waits until every reading mount has raised its length | It adds a round trip to each flush, and a dead reader stalls the writer |
+| Passthrough to a second FUSE mount whose files have an unbounded length | It needs root and Linux 6.9, the unit has no root, and `copy_file_range` would remain. Not built. |
+| Refuse to mount on an affected kernel | Every other program would stop working there, and `copy_file_range` would remain |
+
+For `sendfile` and `splice` it is a regression of Linux 6.5 (`2cb1e08985e3`). Commit `10bd6b329652`, "fuse: fall back to copy_splice_read() on FOPEN_DIRECT_IO", fixes it. It was queued for 6.18.y in November 2026, and Debian's 6.12.124 has it.
+Our test kernel, 7.3.0, does not. `copy_file_range` returned 0 there too, and its check is in the VFS of the fixed kernel as well. To another type of file system it fails with `EXDEV` first.
+
+Each call has an expected failure, which is skipped where the kernel answers rightly. Two `test_direct_sendfile` cases take the fixed kernel's path through `O_DIRECT`, and accept no refusal.
 
 ## Replacing a killed mount
 

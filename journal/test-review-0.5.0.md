@@ -149,5 +149,5 @@ Two planted bugs still have no twin, because a rebuild has no offset and no new 
 A model tester read the changed tests up to 882e7b70. These are looser than before, and not restored:
 
 - The throttle's least share is 1.9% instead of 2.5%, a wait is bounded by 250 ms instead of 100, and two cases inject less delay ([background-throttle.md](background-throttle.md)).
-- A mount's private mappings, executables, `transferTo` and Parquet's memory map are tested only with `--allow-page-cache`, and the `sendfile` tests accept a refusal ([mount.md](mount.md)).
+- A mount's private mappings, executables, `transferTo` and Parquet's memory map are tested only with `--allow-page-cache`, and the `sendfile` tests accept a refusal ([mount.md](mount.md)). Two later twins open with `O_DIRECT` and accept none. The rest cannot be restored, because those calls need cached pages, which gave wrong bytes.
 - `drainingMemberLeavesWithoutACopyOfTheBlock` allows a copy of the flushes during the move. The tester accepted this one.

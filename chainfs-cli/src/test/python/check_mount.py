@@ -8,6 +8,7 @@ $FIRST and $SECOND have the default options, and $CACHED has --allow-page-cache.
 
 import contextlib
 import errno
+import fcntl
 import functools
 import mmap
 import os
@@ -81,16 +82,19 @@ class MountTest(unittest.TestCase):
             self.assertEqual(self.remote_file.read_bytes(), content)
 
     def read_by_sendfile(self, descriptor: int, offset: int) -> bytes:
-        """Falls back to read after a refusal, like shutil and cp."""
-        with tempfile.TemporaryFile() as output:
+        """Falls back to read after a refusal, like shutil and cp. O_DIRECT permits no refusal."""
+        # Into a file, a direct sendfile repeats its read for as long as the source grows.
+        read_end, write_end = os.pipe()
+        with open(read_end, "rb") as pipe_input, open(write_end, "wb") as pipe_output:
+            fcntl.fcntl(pipe_output, fcntl.F_SETPIPE_SZ, 1 << 20)
             try:
-                os.sendfile(output.fileno(), descriptor, offset, 1 << 20)
+                byte_count = os.sendfile(write_end, descriptor, offset, 1 << 20)
             except OSError as error:
+                self.assertFalse(fcntl.fcntl(descriptor, fcntl.F_GETFL) & os.O_DIRECT, error)
                 # Kernels that read pages through iomap replace the error number with EIO.
                 self.assertIn(error.errno, (errno.EINVAL, errno.EIO))
                 return os.pread(descriptor, 1 << 20, offset)
-            output.seek(0)
-            return output.read()
+            return pipe_input.read(byte_count)
 
     @contextlib.contextmanager
     def repeat_calls(self, *calls: Callable[[], object]) -> Iterator[None]:
@@ -137,6 +141,35 @@ class MountTest(unittest.TestCase):
         self.assertEqual(self.read_by_sendfile(reader, 0), b"old")
         self.file.write_bytes(b"new")
         self.assertEqual(self.read_by_sendfile(reader, 0), b"new")
+
+    def test_direct_sendfile_sees_every_change_without_stat(self) -> None:
+        """On every kernel, O_DIRECT selects the path that a fixed kernel always takes."""
+        writer = self.open_file(self.file, APPEND | os.O_SYNC)
+        paths = (self.file, self.remote_file, self.cached / "file")
+        readers = [self.open_file(path, os.O_RDONLY | os.O_DIRECT) for path in paths]
+        offset = 0
+        for record in (b"one", b"two", b"three"):
+            os.write(writer, record)
+            for reader in readers:
+                self.assertEqual(self.read_by_sendfile(reader, offset), record)
+            offset += len(record)
+        for index in range(20):
+            os.ftruncate(writer, 0)
+            os.write(writer, b"%02d" % index)
+            for reader in readers:
+                self.assertEqual(self.read_by_sendfile(reader, 0), b"%02d" % index)
+
+    def test_direct_sendfile_of_a_growing_log_has_every_flush_and_no_zeros(self) -> None:
+        writer = self.open_file(self.file, APPEND | os.O_DSYNC)
+        paths = (self.file, self.remote_file)
+        readers = [self.open_file(path, os.O_RDONLY | os.O_DIRECT) for path in paths]
+        calls = (lambda: os.write(writer, b"x" * 7), self.remote_file.stat, self.file.stat)
+        with self.repeat_calls(*calls):
+            for reader in readers * 50:
+                flushed_length = self.remote_file.stat().st_size
+                content = self.read_by_sendfile(reader, 0)
+                self.assertEqual(content.strip(b"x"), b"")
+                self.assertGreaterEqual(len(content), min(flushed_length, 1 << 20))
 
     def test_copy_of_a_growing_log_has_no_zeros(self) -> None:
         writer = self.open_file(self.file, APPEND | os.O_DSYNC)
