@@ -47,7 +47,7 @@ under 4% of its loop's samples. It was left unchanged.
 
 ## On separate machines
 
-[OutageLoad.java](programs/OutageLoad.java) loads a running cluster; [sizing.md](../docs/operate/sizing.md#2000-clients) has the machines and the final runs.
+[OutageLoad.java](programs/OutageLoad.java) loads a running cluster; [metadata-bursts.md](metadata-bursts.md#2000-clients) has the machines and the final runs.
 These later changes were measured only together, and no record of their single effects exists.
 
 | Commit | Change |

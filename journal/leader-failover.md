@@ -53,7 +53,7 @@ dropped. That mode has not been timed, and the cause of the 3 to 8 s, and of the
 
 ## Handshakes, and a leader that refuses connections
 
-With TLS on separate machines, 0.2.0 does show long stalls: 3.1 to 4.6 s after a freeze ([sizing.md](../docs/operate/sizing.md#2000-clients)). Its first calls
+With TLS on separate machines, 0.2.0 does show long stalls: 3.1 to 4.6 s after a freeze ([metadata-bursts.md](metadata-bursts.md#2000-clients)). Its first calls
 return after 0.9 s, so the election is not the cause. Every client needs a handshake with another member. ea18aee spreads those over both.
 
 12e9e00 starts the election after a quarter of the timeout if the leader refuses connections. A majority must both miss heartbeats and be refused, so a

@@ -81,7 +81,7 @@ on the same cluster. Most of the excess is therefore in the driver's JVM.
 
 ## What remains
 
-[sizing.md](../docs/operate/sizing.md#2000-clients) has the runs on separate machines, where the goals are missed. The leader's serving loop is busy for under 300 ms in the
+[The last section](#2000-clients) has the runs on separate machines, where the goals are missed. The leader's serving loop is busy for under 300 ms in the
 second of a burst there. The reader shares its JVM and its tunnel with the 2,000 writers, and their shares of its latency were not separated.
 Small reads without a burst were slower than on 0.2.0 in all three pairs, by 13 to 30%, with a mostly idle leader. The cause was not found.
 
@@ -104,3 +104,35 @@ figure for 2,000 files includes driver work. `OutageLoad` keeps its threads.
 ## Not built
 
 - **Appending on the Raft loop.** The append is 12% of the loop's time, mostly for the small entries outside bursts, and moving it adds a handoff.
+
+## 2,000 clients
+
+The commit is 609ee55, on AMD EPYC virtual machines with Java 17, real syncs, a class archive and the JVM options of the systemd units.
+Three members with 4 cores, eight storage nodes with 2 and a driver with 8 ran with TLS. User-space tunnels connect them, so a stat takes
+about 5 ms. Each run has a new cluster, and cells list the runs in order. No run had an error.
+The versions alternated, except that in the first three rows 0.2.0 ran first in the last two pairs. Those rows used a second set of such machines.
+
+```sh
+chainfs bench metadata --uri URI --client-set tls.directory=D --operations roll --roll-bursts 6
+java -Xms8g -Xmx8g -Dtls.directory=D -Dseconds=32 -cp 'lib/*' journal/programs/OutageLoad.java URI lease   # or mutate, or write
+chainfs bench metadata --uri URI --client-set tls.directory=D --operations create,stat,read --warmup 10s --duration 10s
+```
+
+`OutageLoad` also gets huge pages and the [client's JVM options](../docs/use/java-api.md), and its faults come from outside. The rolls use the 0.3.0 client for both versions.
+
+| Figure | Target | 0.3.0 | 0.2.0 (a00744f) |
+|---|---|---|---|
+| Leader frozen under 5 mutations/s per client: longest call, s | 1.5 | 1.23, 1.41, 1.31 | 3.40, 3.07, 4.61 |
+| Leader killed | 1.5 | 0.98, 1.18, 0.90 | 3.84, 1.48, 1.05 |
+| Power loss of all servers under 10 flushes/s per client: from their start to the last writer, s | 10 | 7.7, 8.1, 9.0 | 10.7, 14.8, 10.9 |
+| All logs roll at once: slowest roll of the median burst, ms | 400: **missed** | 555, 428, 436 | 602, 649, 813 |
+| Of the worst burst | | 806, 536, 966 | 770, 868, 1,376 |
+| Read p99 in the median burst, ms | 50: **missed** | 104, 151, 132 | 112, 178, 127 |
+| Lease recovery of 1 file, median of five, ms | 15: **missed** | 31, 22, 21 | 20, 22, 25 |
+| Of 200 | 50: **missed** | 78, 50, 51 | 58, 56, 70 |
+| Of 2,000 | 300: **missed** | 514, 259, 349 | 330, 341, 439 |
+| 64 threads, after the rolls and recoveries: creates of 1 KiB per second | | 1,842, 2,060, 2,186 | 1,966, 1,522, 2,567 |
+| 1,000 stats/s | | 10.2, 13.0, 11.0 | 11.6, 7.5, 11.9 |
+| 1,000 reads/s | | 6.9, 5.3, 4.9 | 7.9, 7.7, 6.0 |
+
+After SIGKILL of 12 nodes and all members on one 32-core machine, the last of [10,000 logs](cluster-restart.md#10000-logs) flushed 4.5, 4.5 and 4.8 s after the last registration. The target of 3 s is **missed**.

@@ -1,6 +1,6 @@
 # The metadata of 10 PB
 
-[docs/sizing.md](../docs/operate/sizing.md) has the commands, and the last sections here the figures. The storage nodes were
+[sizing.md](../docs/operate/sizing.md) has the commands, and the last sections here the figures. The storage nodes were
 simulated. The virtual machines were noisy: a nearly empty service answered between 5,053 and 16,409
 stats per second within 80 minutes, so small differences below mean little.
 

@@ -1,5 +1,5 @@
 # Expects the jobs chainfs-metadata, chainfs-storage and, if there are gateways, chainfs-gateway.
-# With several clusters, give every target a "cluster" label. See docs/operate/runbook.md.
+# With several clusters, give every target a "cluster" label. See docs/operate/monitoring.md.
 #
 # An alert resolves only when its source reports a normal value, or its target is removed. The
 # term "or ... ALERTS" of each rule keeps it active while the source is down.

@@ -10,7 +10,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 
-/** Follows the runbook's restore procedure. */
+/** Follows the restore procedure of docs/operate/disaster-recovery.md. */
 public final class ClusterRestore {
   private ClusterRestore() {}
 

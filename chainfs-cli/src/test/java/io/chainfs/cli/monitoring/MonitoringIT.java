@@ -67,7 +67,7 @@ class MonitoringIT {
   @ParameterizedTest
   @ValueSource(
       strings = {
-        "../docs/operate/runbook.md",
+        "../docs/operate/monitoring.md",
         "src/distribution/monitoring/alerts.yml",
         "src/distribution/monitoring/grafana-dashboard.json"
       })
