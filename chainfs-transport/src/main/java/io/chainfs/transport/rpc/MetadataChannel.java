@@ -11,20 +11,18 @@ import io.chainfs.protocol.message.ErrorCode;
 import io.chainfs.protocol.message.ErrorResponse;
 import io.chainfs.protocol.message.MemberStatus;
 import io.chainfs.transport.EventLoop;
+import io.chainfs.transport.rpc.MutationSequencer.Mutation;
+import io.chainfs.transport.rpc.MutationSequencer.Outcome;
 import java.time.Duration;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.NavigableSet;
 import java.util.OptionalLong;
 import java.util.Set;
-import java.util.TreeSet;
-import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Supplier;
-import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -61,16 +59,8 @@ public final class MetadataChannel {
   private final MemberSelector members;
   private final @Nullable PinnedNetwork pinnedNetwork;
   private final Set<Call<?, ?>> calls = new LinkedHashSet<>();
-
-  /** In ascending order. */
-  private final Set<Long> pendingSequences = new LinkedHashSet<>();
-
-  /** The mutations with an unknown outcome that no successful one has reported yet. */
-  private final NavigableSet<Long> abandonedSequences = new TreeSet<>();
-
-  private @Nullable String clientId;
+  private final MutationSequencer sequencer;
   private EventLoop.@Nullable Timer refreshTimer;
-  private long nextSequence = 1;
   private boolean membersRequested;
   private boolean contacted;
   private boolean checkScheduled;
@@ -107,7 +97,7 @@ public final class MetadataChannel {
     this.pinnedNetwork = pinnedNetwork;
     this.eventLoop = eventLoop;
     this.rpcClient = rpcClient;
-
+    sequencer = new MutationSequencer(eventLoop, pinnedNetwork);
     this.members = new MemberSelector(eventLoop, rpcClient.getHostCache(), addresses);
     // Another channel of the same client has reached the cluster, so the addresses are right.
     contacted = pinnedNetwork != null && pinnedNetwork.isPinned();
@@ -115,11 +105,7 @@ public final class MetadataChannel {
 
   /** Returns the random identity in this channel's call IDs. */
   public String getClientId() {
-    if (clientId == null) {
-      RandomGenerator random = eventLoop.getRandom();
-      clientId = new UUID(random.nextLong(), random.nextLong()).toString();
-    }
-    return clientId;
+    return sequencer.getClientId();
   }
 
   /**
@@ -163,7 +149,7 @@ public final class MetadataChannel {
       Function<CallId, Q> requestFactory,
       Duration totalTimeout,
       BooleanSupplier canceled) {
-    Mutation mutation = new Mutation();
+    Mutation mutation = sequencer.startMutation();
     long startNanos = eventLoop.nanoTime();
     long startMillis = eventLoop.currentTimeMillis();
     CompletableFuture<R> future =
@@ -351,46 +337,6 @@ public final class MetadataChannel {
   private void selectLeaderIfReachable(String address) {
     if (!address.isEmpty()) {
       requestStatus(address, PING_INTERVAL).thenRun(() -> members.selectLeader(address));
-    }
-  }
-
-  private enum Outcome {
-    APPLIED,
-    REFUSED,
-    UNKNOWN
-  }
-
-  /** The sequence of one mutation, which is pending until the mutation ends. */
-  private final class Mutation {
-    private final long sequence = nextSequence++;
-    private List<Long> reportedSequences = List.of();
-
-    Mutation() {
-      pendingSequences.add(sequence);
-    }
-
-    CallId createCallId() {
-      long lowestPendingSequence = pendingSequences.iterator().next();
-      abandonedSequences.headSet(lowestPendingSequence).clear();
-      reportedSequences = List.copyOf(abandonedSequences.headSet(sequence));
-      CallId.Builder call =
-          CallId.newBuilder()
-              .setClientId(getClientId())
-              .setSequence(sequence)
-              .setLowestPendingSequence(lowestPendingSequence)
-              .addAllAbandonedSequences(reportedSequences);
-      // A server's channel reads no clock, so its calls never expire. Only the warm-up mutates.
-      return call.setStartElapsedMillis(
-              pinnedNetwork == null ? Long.MAX_VALUE : pinnedNetwork.getElapsedMillis())
-          .build();
-    }
-
-    void end(Outcome outcome) {
-      if (pendingSequences.remove(sequence) && outcome == Outcome.UNKNOWN) {
-        abandonedSequences.add(sequence);
-      } else if (outcome == Outcome.APPLIED) {
-        reportedSequences.forEach(abandonedSequences::remove);
-      }
     }
   }
 

@@ -76,11 +76,6 @@ public final class PinnedNetwork implements Network {
     return network.listen(address, acceptors);
   }
 
-  /** Returns the underlying network, which also reaches a server that has not joined a cluster. */
-  public Network getUnpinnedNetwork() {
-    return network;
-  }
-
   /**
    * Confines {@code otherNetwork} to the same cluster, or to the same locator if none is pinned.
    */
