@@ -26,9 +26,11 @@ import io.chainfs.metadata.state.lease.OpenFileTree;
 import io.chainfs.metadata.state.namespace.DirectoryEntry;
 import io.chainfs.metadata.state.namespace.FilePath;
 import io.chainfs.metadata.state.namespace.ResolvedPath;
+import io.chainfs.metadata.state.query.FileBlockReader;
 import io.chainfs.metadata.state.query.NamespaceReader;
 import io.chainfs.metadata.state.query.ObjectReader;
 import io.chainfs.metadata.state.query.Prefetcher;
+import io.chainfs.metadata.state.query.UsageReader;
 import io.chainfs.metadata.state.replica.ReplicaIndex.DeletionBatch;
 import io.chainfs.metadata.state.replica.ReplicaIndex.IndexedReplica;
 import io.chainfs.metadata.state.store.FeatureLevel;
@@ -62,6 +64,8 @@ public final class MetadataState implements StateView {
   private final Reclaimer reclaimer;
   private final CommandDispatcher dispatcher;
   private final NamespaceReader reader;
+  private final FileBlockReader blockReader;
+  private final UsageReader usageReader;
   private final Prefetcher prefetcher;
   private final HistoryTable histories;
   private long appliedIndex;
@@ -79,6 +83,8 @@ public final class MetadataState implements StateView {
     reclaimer = new Reclaimer(tables);
     dispatcher = new CommandDispatcher(tables, reclaimer);
     reader = new NamespaceReader(tables);
+    blockReader = new FileBlockReader(tables, reader);
+    usageReader = new UsageReader(tables, reader, blockReader);
     prefetcher = new Prefetcher(tables);
     histories = new HistoryTable(tables.records, tables.counters);
     appliedIndex = store.getAppliedIndex();
@@ -143,6 +149,14 @@ public final class MetadataState implements StateView {
 
   public NamespaceReader getReader() {
     return reader;
+  }
+
+  public FileBlockReader getBlockReader() {
+    return blockReader;
+  }
+
+  public UsageReader getUsageReader() {
+    return usageReader;
   }
 
   public EventReader getEventReader() {
@@ -296,14 +310,14 @@ public final class MetadataState implements StateView {
   @Override
   public Predicate<BlockRecord> createBlockFilter(Caller caller, String path, long directoryId)
       throws ChainFsException {
-    return reader.createBlockFilter(caller, path, directoryId);
+    return blockReader.createBlockFilter(caller, path, directoryId);
   }
 
   @Override
   public List<BlockRecord> listFileBlocks(
       Caller caller, String path, long trashId, int startBlockIndex, int limit)
       throws ChainFsException {
-    return reader.listFileBlocks(caller, path, trashId, startBlockIndex, limit);
+    return blockReader.listFileBlocks(caller, path, trashId, startBlockIndex, limit);
   }
 
   @Override

@@ -11,7 +11,7 @@ import io.chainfs.metadata.message.Command;
 import io.chainfs.metadata.state.namespace.Namespace;
 import io.chainfs.metadata.state.namespace.Permissions;
 import io.chainfs.metadata.state.namespace.SubtreePermissionScan;
-import io.chainfs.metadata.state.query.NamespaceReader.UsageReport;
+import io.chainfs.metadata.state.query.UsageReader.UsageReport;
 import io.chainfs.protocol.ChainFsException;
 import io.chainfs.protocol.Limits;
 import io.chainfs.protocol.Role;
@@ -254,7 +254,7 @@ class PermissionsTest {
     UsageReport report =
         fixture
             .state
-            .getReader()
+            .getUsageReader()
             .reportUsage(
                 MEMBER, GetUsageRequest.newBuilder().setPath("/").setListOpenFiles(true).build());
 

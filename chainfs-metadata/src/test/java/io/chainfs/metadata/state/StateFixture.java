@@ -138,7 +138,7 @@ final class StateFixture {
   LocateBlocksResponse locateBlocks(Caller caller, LocateBlocksRequest.Builder request)
       throws ChainFsException {
     return state
-        .getReader()
+        .getBlockReader()
         .findBlocks(caller, request.build())
         .createResponse(storageId -> false, blockId -> ByteString.EMPTY);
   }
@@ -148,7 +148,10 @@ final class StateFixture {
   }
 
   UsageInfo getUsage(String path) throws ChainFsException {
-    return state.getReader().getUsage(ADMIN, GetUsageRequest.newBuilder().setPath(path).build());
+    return state
+        .getUsageReader()
+        .reportUsage(ADMIN, GetUsageRequest.newBuilder().setPath(path).build())
+        .info();
   }
 
   List<Long> listDeletions(long storageId) {

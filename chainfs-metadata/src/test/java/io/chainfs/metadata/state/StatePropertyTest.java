@@ -147,9 +147,10 @@ class StatePropertyTest {
       assertThat(
               fixture
                   .state
-                  .getReader()
-                  .getUsage(
-                      StateFixture.ADMIN, GetUsageRequest.newBuilder().setPath(path + "/").build()))
+                  .getUsageReader()
+                  .reportUsage(
+                      StateFixture.ADMIN, GetUsageRequest.newBuilder().setPath(path + "/").build())
+                  .info())
           .as(path)
           .extracting(
               UsageInfo::getSealedLength, UsageInfo::getFileCount, UsageInfo::getDirectoryCount)

@@ -33,7 +33,6 @@ public final class Node implements NodeView {
   /** The node has registered with this leader, and has sent no heartbeat since. */
   boolean awaitingFirstHeartbeat;
 
-  long registrationMillis;
   boolean heartbeatReceived;
   long heartbeatMillis;
 
@@ -157,13 +156,6 @@ public final class Node implements NodeView {
   /** Returns 0 for a reachable node. */
   public long getUnreachableMillis() {
     return isReachable() ? 0 : clockMillis.getAsLong() - unreachableSinceMillis;
-  }
-
-  /**
-   * Returns the time since the node's registration or this leader's election, whichever is later.
-   */
-  public long getUptimeMillis() {
-    return clockMillis.getAsLong() - registrationMillis;
   }
 
   @Override

@@ -226,7 +226,6 @@ public final class NodeRegistry implements NodeSet<Node> {
     node.record = record;
     if (registered) {
       node.draining = false;
-      node.registrationMillis = runtime.getTimeMillis();
       notifyListeners(listener -> listener.onNodeRegistered(node));
     }
     notifyListeners(listener -> listener.onNodeUpdated(node));

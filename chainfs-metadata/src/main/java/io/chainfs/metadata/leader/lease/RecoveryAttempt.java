@@ -5,11 +5,8 @@ import static java.util.Objects.requireNonNull;
 import io.chainfs.metadata.leader.health.Node;
 import io.chainfs.metadata.leader.runtime.LeaderEvent;
 import io.chainfs.metadata.leader.runtime.LeaderRuntime;
-import io.chainfs.metadata.message.Command;
 import io.chainfs.metadata.message.CommandResult;
-import io.chainfs.metadata.message.FinishRecoveryCommand;
 import io.chainfs.metadata.message.OpenFile;
-import io.chainfs.metadata.service.runtime.RequestClass;
 import io.chainfs.metadata.state.StateView;
 import io.chainfs.protocol.ChainFsException;
 import io.chainfs.protocol.message.ErrorCode;
@@ -271,19 +268,8 @@ final class RecoveryAttempt implements BlockRecoveryPlan.CopyListener {
   }
 
   private CompletableFuture<CommandResult> executePlans(List<BlockRecoveryPlan> plans) {
-    CompletableFuture<FinishRecoveryCommand.Builder> command =
-        CompletableFuture.completedFuture(
-            FinishRecoveryCommand.newBuilder()
-                .setFileId(file.getFileId())
-                .setRecoveryStamp(file.getRecoveryStamp()));
-    for (BlockRecoveryPlan plan : plans) {
-      command =
-          command.thenCombine(
-              plan.replicateBlock(this), (builder, block) -> builder.addBlocks(block));
-    }
-    return command.thenCompose(
-        finish ->
-            runtime.propose(Command.newBuilder().setFinishRecovery(finish), RequestClass.RECOVERY));
+    return runtime.proposeFinishRecovery(
+        file, plans.stream().map(plan -> plan.replicateBlock(this)).toList());
   }
 
   /** An abandoned copy of unflushed bytes may have a slow source, and the next attempt omits it. */

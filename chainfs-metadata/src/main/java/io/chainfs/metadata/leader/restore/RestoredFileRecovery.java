@@ -12,7 +12,6 @@ import io.chainfs.metadata.leader.runtime.LeaderRuntime;
 import io.chainfs.metadata.message.AddRecoveryTargetsCommand;
 import io.chainfs.metadata.message.BlockRecord;
 import io.chainfs.metadata.message.Command;
-import io.chainfs.metadata.message.FinishRecoveryCommand;
 import io.chainfs.metadata.message.OpenFile;
 import io.chainfs.metadata.message.RecoveredBlock;
 import io.chainfs.metadata.message.ReplicaRecord;
@@ -156,20 +155,9 @@ public final class RestoredFileRecovery {
     }
     pendingReason = "copying the last blocks to three nodes";
     OpenFile file = attempt.file();
-    CompletableFuture<FinishRecoveryCommand.Builder> command =
-        CompletableFuture.completedFuture(
-            FinishRecoveryCommand.newBuilder()
-                .setFileId(file.getFileId())
-                .setRecoveryStamp(file.getRecoveryStamp()));
-    for (BlockCopy copy : copies) {
-      command =
-          command.thenCombine(copyBlock(file, copy), FinishRecoveryCommand.Builder::addBlocks);
-    }
     runtime.handleResult(
-        command.thenCompose(
-            finish ->
-                runtime.propose(
-                    Command.newBuilder().setFinishRecovery(finish), RequestClass.RECOVERY)),
+        runtime.proposeFinishRecovery(
+            file, copies.stream().map(copy -> copyBlock(file, copy)).toList()),
         closed -> attempt.result().complete(null),
         attempt.result()::completeExceptionally);
   }

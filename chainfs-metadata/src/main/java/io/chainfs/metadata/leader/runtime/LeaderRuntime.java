@@ -1,9 +1,17 @@
 package io.chainfs.metadata.leader.runtime;
 
+import io.chainfs.metadata.message.Command;
+import io.chainfs.metadata.message.CommandResult;
+import io.chainfs.metadata.message.FinishRecoveryCommand;
+import io.chainfs.metadata.message.OpenFile;
+import io.chainfs.metadata.message.RecoveredBlock;
 import io.chainfs.metadata.service.context.LeaderContext;
+import io.chainfs.metadata.service.runtime.RequestClass;
 import io.chainfs.metadata.state.StateView;
 import java.util.EnumMap;
+import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 
 /** The runtime of the serving loop. */
 public final class LeaderRuntime extends JobRuntime {
@@ -44,6 +52,21 @@ public final class LeaderRuntime extends JobRuntime {
   /** Runs the event on the management loop, once its view includes the applied entries. */
   public void submitToManagement(Runnable event) {
     context.getManagement().submitEvent(() -> managementRuntime.runUnlessClosed(event));
+  }
+
+  /** Closes a file under its recovery stamp, once all of {@code blocks} have been replicated. */
+  public CompletableFuture<CommandResult> proposeFinishRecovery(
+      OpenFile file, List<CompletableFuture<RecoveredBlock>> blocks) {
+    CompletableFuture<FinishRecoveryCommand.Builder> command =
+        CompletableFuture.completedFuture(
+            FinishRecoveryCommand.newBuilder()
+                .setFileId(file.getFileId())
+                .setRecoveryStamp(file.getRecoveryStamp()));
+    for (CompletableFuture<RecoveredBlock> block : blocks) {
+      command = command.thenCombine(block, FinishRecoveryCommand.Builder::addBlocks);
+    }
+    return command.thenCompose(
+        finish -> propose(Command.newBuilder().setFinishRecovery(finish), RequestClass.RECOVERY));
   }
 
   @Override

@@ -189,7 +189,7 @@ public final class NamespaceHandlers {
         NamespaceMethods.GET_USAGE,
         (peer, request) ->
             queryBatcher
-                .submitQuery(() -> runQuery(reader::reportUsage, peer, request))
+                .submitQuery(() -> runQuery(state.getUsageReader()::reportUsage, peer, request))
                 .thenCompose(new PrivateLengths(leader)::addFlushedBytes));
     context.register(
         NamespaceMethods.LIST_TRASH,
@@ -274,7 +274,7 @@ public final class NamespaceHandlers {
       if (file.getOpen() && byteCount < Limits.MAX_FRAME_BYTES / 2) {
         LocateBlocksResponse blocks =
             state
-                .getReader()
+                .getBlockReader()
                 .findOpenBlocks(file)
                 .createResponse(
                     leader::isDegraded, block -> createToken(block, /* lengthOnly= */ true));
@@ -288,7 +288,7 @@ public final class NamespaceHandlers {
   private CompletableFuture<LocateBlocksResponse> locateBlocks(
       PeerIdentity peer, LocateBlocksRequest request) {
     return queryBatcher
-        .submitQuery(() -> runQuery(state.getReader()::findBlocks, peer, request))
+        .submitQuery(() -> runQuery(state.getBlockReader()::findBlocks, peer, request))
         .thenApply(
             page ->
                 page.createResponse(

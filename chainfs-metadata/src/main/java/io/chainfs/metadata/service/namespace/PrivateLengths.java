@@ -4,7 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.chainfs.metadata.message.BlockRecord;
 import io.chainfs.metadata.service.context.LeaderServices;
-import io.chainfs.metadata.state.query.NamespaceReader.UsageReport;
+import io.chainfs.metadata.state.query.UsageReader.UsageReport;
 import io.chainfs.protocol.message.UsageInfo;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;

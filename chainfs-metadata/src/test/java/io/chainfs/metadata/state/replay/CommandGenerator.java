@@ -261,7 +261,7 @@ final class CommandGenerator {
     try {
       sealedLength =
           state
-              .getReader()
+              .getBlockReader()
               .findBlocks(
                   Caller.getDefaultInstance(),
                   LocateBlocksRequest.newBuilder().setFileId(file.getFileId()).build())

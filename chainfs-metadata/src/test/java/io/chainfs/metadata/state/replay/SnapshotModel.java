@@ -204,7 +204,10 @@ public final class SnapshotModel {
       hasMore = page.getHasMore();
     }
     UsageInfo usage =
-        state.getReader().getUsage(ADMIN, GetUsageRequest.newBuilder().setPath(path).build());
+        state
+            .getUsageReader()
+            .reportUsage(ADMIN, GetUsageRequest.newBuilder().setPath(path).build())
+            .info();
     entries.put(
         relativePath,
         new Entry(
@@ -226,7 +229,7 @@ public final class SnapshotModel {
   private static LocateBlocksResponse locateBlocks(
       MetadataState state, LocateBlocksRequest.Builder request) throws ChainFsException {
     return state
-        .getReader()
+        .getBlockReader()
         .findBlocks(ADMIN, request.build())
         .createResponse(storageId -> false, block -> ByteString.EMPTY);
   }
