@@ -104,9 +104,23 @@ ChainFS had no error, and verified 17.8 GB in each run. One driver of BookKeeper
 ### Comparisons that decided nothing
 
 - The shortest against the median round trip as a node's delay, three alternating runs without faults: the slowest driver's p99 was 44, 56 and 101 ms against 51, 46 and 48, with 5, 7 and 4 exclusions against 4, 3 and 9.
-- Question 3 is open. The three runs without exclusions did not start, because the program passed that setting to the storage nodes too.
+- The first three runs without exclusions did not start, because the program passed that setting to the storage nodes too.
 - A required silence of 1.5 instead of 4 times the peers' probe time, in two pairs of runs with eight freezes each. The median chain had changed after 121 to 529 and 141 to 193 ms, against 126 to 762 and 123 to 184. The first pair suggested a gain
   of 25 ms, and the second a loss of as much. It was dropped. Two drivers of one such run were stopped before they had verified their files.
+
+### Exclusions shorten the tail
+
+Question 3, on 16c3d7e2: three alternating pairs of runs without faults, of 40 s after a warm-up of 30 s. The other side had `--metadata-set slow.node.max.percent=0`. No run had an error.
+
+| Slowest of four drivers | With exclusions | Without |
+|---|---|---|
+| p50, ms | 14, 12, 12 | 12, 15, 11 |
+| p99, ms | 45, 39, 48 | 42, 65, 74 |
+| p99.9, ms | **81, 69, 80** | **115, 112, 224** |
+| Planned moves; other changes | 229, 195, 180; 116, 156, 220 | 0; 164, 166, 271 |
+| Steal time of the median and the worst storage machine, % | 7, 5, 5; 34, 18, 23 | 5, 5, 4; 23, 45, 55 |
+
+The guess that exclusions only spend standbys was wrong, and the default stays. Two runs without them had a worse slowest machine, so the gain may be smaller than it looks.
 
 ## What stands in the way
 
