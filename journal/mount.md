@@ -101,6 +101,7 @@ By the source, growth after the truncation has the same race: a store below `i_s
 `KernelLength` gives out lengths in the order in which their reads began, and notes each decrease. The next `lseek` then waits for the child, whose `stat` sends `LOOKUP` and `GETATTR` in sequence.
 Either the first is applied or another reply has voided it. Both raise the version, which voids every earlier reply, so `i_size` ends with a length that was read after `lseek` began.
 If the child fails or takes 5 s, `lseek` fails with `ESTALE`. With `--allow-page-cache`, which sends no stores, remote growth takes the same path.
+The timeout ends a deadlock: an unlink or rename of that file in the root holds the root's lock, which the child needs, and waits for the file's. Unlinks within 3 ms of such an `lseek` caused it 8 of 8 times, and the next `lseek` was right.
 
 A script paused the reading mount during each truncation, beside four `stat` loops, and appended 0 to 2 bytes. Before, 26 of 600 calls were wrong. Afterwards none of 600 was wrong or failed, with or without `--allow-page-cache`.
 The first `lseek` after a truncation took 6.7 ms and the next 1.0 ms (medians of 50, load average 150, Linux 7.3.0).
@@ -157,6 +158,19 @@ The two `spare_a_concurrent_replacement` tests showed it within 30 rounds.
 | An expected ID in each request, as truncate and the staged append had | Rejected: a field, a check and an overload for each command, and a directory operation needs its parents' IDs |
 | Commands that name their target by ID | Rejected: it would also work after a remote rename, but needs a second form of each command, and gives no compare-and-swap |
 | Conditions on any paths in the `CallId`, checked once before the command | Chosen. It replaced both older forms, and a change of attributes or an unlink is now one call instead of two. |
+
+## A directory that another machine has moved
+
+A model tester's `open` of `done/7/file` failed with `ESTALE` in 37 and 38 of 50 attempts, after another machine had moved `7` from `incoming`, while a local thread renamed a file between two other directories.
+A directory has one dentry, so the kernel moves the old one. `__d_unalias` only tries `s_vfs_rename_mutex` and the old parent's lock, and the VFS retries once. The error changes nothing, and ends with the first lookup that gets both locks: beside a rename loop, 50 directories needed at most 5 repetitions each.
+
+It is not fixed: `remotelyMovedDirectoryOpensBesideLocalRenames` is an expected failure. None of these options was built.
+
+| Option | Rejected because |
+|---|---|
+| Remove the old dentry with `FUSE_NOTIFY_INVAL_ENTRY` | It locks the old parent, which the waiting caller can hold, and a dentry in use stays |
+| Delay the reply until no rename runs | The kernel takes the mutex before it sends a request |
+| A new node ID under each parent | It would end the error. But a working directory would keep its old `..` for good, and inotify and locks would stay on the old inode: wrong answers in place of an error. |
 
 ## Reads after a remote truncation
 

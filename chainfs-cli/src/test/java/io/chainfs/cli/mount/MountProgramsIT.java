@@ -177,6 +177,37 @@ class MountProgramsIT {
         .isEqualTo("1\n");
   }
 
+  /** The kernel only tries the lock that a rename between directories holds. */
+  @Test
+  @ExpectedFailure("result of opening a moved directory.*ESTALE")
+  void remotelyMovedDirectoryOpensBesideLocalRenames() throws IOException {
+    String script =
+        """
+        mkdir incoming done left right
+        touch left/file
+        python3 - <<'END'
+        import errno, os, threading
+        first, second = os.environ["FIRST"], os.environ["SECOND"]
+        def repeat_rename():
+            while True:
+                os.rename("left/file", "right/file")
+                os.rename("right/file", "left/file")
+        threading.Thread(target=repeat_rename, daemon=True).start()
+        result = "opened"
+        for index in range(500):
+            os.mkdir(f"incoming/{index}")
+            os.rename(f"{second}/incoming/{index}", f"{second}/done/{index}")
+            try:
+                os.listdir(f"{first}/done/{index}")
+            except OSError as error:
+                result = errno.errorcode[error.errno]
+                break
+        print(result)
+        END
+        """;
+    assertThat(runScript(script)).as("result of opening a moved directory").isEqualTo("opened\n");
+  }
+
   @Test
   void javaCopiesFiles() throws IOException {
     runScript("seq 400000 >file");
