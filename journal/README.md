@@ -292,6 +292,7 @@ One file for each design decision, and one in [bugs](bugs) for each class of bug
 - [`cp` and `chmod -R` skipped most of a renamed tree and exited 0](bugs/tree-walk-skips-renamed-directory.md)
 - [Two slow data disks refused each other's writer](bugs/two-slow-data-disks.md)
 - [Denials over HTTP were not audited](bugs/unaudited-denials.md)
+- [A reader reported "every replica is corrupt" while two were only unavailable](bugs/unavailable-replicas-taken-for-corrupt.md)
 - [Flush and close returned with two copies, or none](bugs/unconfirmed-continuation.md)
 - [A mount point that was formatted without a declaration passed for a returning disk](bugs/undeclared-mount-point-returns.md)
 - [Undoing a restore deleted the replicas that it had sealed longer](bugs/undone-restore-deletes-longer-replicas.md)

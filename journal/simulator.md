@@ -86,6 +86,16 @@ Seeds 4,000,000 to 4,199,999 on `b6b6f02` had one failure, 4108257: bit flips in
 writer's attempts, and it gave up. The attempts must now be consecutive and span 20 s. Seeds 5,000,000 to 5,199,999
 passed on `96ef658`, and 6,000,000 to 6,199,999 on `c83384d`.
 
+## Seeds for release 0.5.0
+
+These are the failures of the seeds from 70,000,001 on.
+
+| Seeds | Failure | Cause | Fix |
+|---|---|---|---|
+| 70009810, 70014910 | A read failed with `CHECKSUM_MISMATCH`. | Product: [unavailable replicas were taken for corrupt](bugs/unavailable-replicas-taken-for-corrupt.md). | The reader waits for them. |
+| 70006184 | `Liveness`: a restore waited for a node forever. | Harness: the node had exited after a failed sync. The restore started it for its survey and stopped it again, which erased the exit cause, so the supervisor never restarted it. | The restore keeps the exit cause. |
+| 70013827 | `StandbyRecords`: a standby was left behind. | Checker: the standby had become a member. After a `declare-lost`, lease recovery quarantined it on purpose, in a record without a stamp, which the checker took for a standby's stamp 0. | The checker remembers the committed members. |
+
 ## Checkers that excused too much
 
 - `MonotonicLength` failed 13 of 1,000 seeds before lengths were recorded in metadata, and none of 10,000 afterward. It asks the

@@ -71,9 +71,11 @@ public final class SimulatedRestore {
   InMemoryKeyValueStore prepareStore(List<StorageHost> hosts, List<StorageHost> lostHosts) {
     List<StorageHost> surveyedHosts = new ArrayList<>(hosts);
     surveyedHosts.removeAll(lostHosts);
-    List<StorageHost> stoppedHosts =
-        surveyedHosts.stream().filter(host -> !host.isRunning()).toList();
-    stoppedHosts.forEach(StorageHost::start);
+    List<Runnable> stopActions =
+        surveyedHosts.stream()
+            .filter(host -> !host.isRunning())
+            .map(StorageHost::startTemporarily)
+            .toList();
     List<StorageHost> pausedHosts =
         surveyedHosts.stream().filter(host -> host.getProcess().isPaused()).toList();
     pausedHosts.forEach(StorageHost::resume);
@@ -103,7 +105,7 @@ public final class SimulatedRestore {
     } catch (ChainFsException e) {
       throw new UncheckedIOException(e);
     } finally {
-      stoppedHosts.forEach(StorageHost::crash);
+      stopActions.forEach(Runnable::run);
       pausedHosts.forEach(StorageHost::pause);
     }
   }

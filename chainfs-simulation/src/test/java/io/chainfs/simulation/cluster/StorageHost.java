@@ -254,6 +254,21 @@ public final class StorageHost extends SimulatedHost {
     }
   }
 
+  /**
+   * Starts the stopped host, and returns the action that stops it again. That action restores the
+   * exit cause, without which no supervisor would restart a node that had stopped itself.
+   */
+  Runnable startTemporarily() {
+    ChainFsException previousExitCause = exitCause;
+    start();
+    return () -> {
+      crash();
+      if (exitCause == null) {
+        exitCause = previousExitCause;
+      }
+    };
+  }
+
   /** The copy keeps this node's host name, so that no block has replicas on both. */
   StorageHost createCopy(Simulation simulation, String name) {
     StorageHost copy =

@@ -47,6 +47,9 @@ public final class StandbyRecords implements HistoryListener {
   /** A quarantined one with a stamp has been a member since, and may have been declared lost. */
   private final Set<Long> standbyReplicaIds = new HashSet<>();
 
+  /** A lease recovery may quarantine these committed members, in records without a stamp. */
+  private final Set<Long> memberReplicaIds = new HashSet<>();
+
   /** A deleted replica may return with an old or unmounted disk. */
   private final Set<String> faultyAddresses = new HashSet<>();
 
@@ -111,6 +114,7 @@ public final class StandbyRecords implements HistoryListener {
   private void checkBlock(StateView state, BlockRecord block) {
     Map<Long, Role> roles = new HashMap<>();
     block.getReplicasList().forEach(replica -> addRole(state, roles, replica, Role.PIPELINE));
+    Blocks.getValidReplicas(block).forEach(replica -> memberReplicaIds.add(replica.getReplicaId()));
     if (block.hasStandby()) {
       OpenFile file = state.getOpenFiles().get(block.getFileId());
       check(
@@ -159,7 +163,9 @@ public final class StandbyRecords implements HistoryListener {
     for (QuarantineRecord record :
         state.listQuarantine(node.getStorageId(), state.getSummary().getRestoreFloor(), 1000)) {
       long replicaId = record.getReplica().getReplicaId();
-      if (standbyReplicaIds.contains(replicaId) && record.getReplica().getStamp() == 0) {
+      if (standbyReplicaIds.contains(replicaId)
+          && !memberReplicaIds.contains(replicaId)
+          && record.getReplica().getStamp() == 0) {
         throw new Violation(
             this,
             "the standby replicaId=%d was left behind on %s"

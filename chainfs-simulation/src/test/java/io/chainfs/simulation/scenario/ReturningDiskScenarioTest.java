@@ -3,7 +3,10 @@ package io.chainfs.simulation.scenario;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.chainfs.protocol.ChainFsException;
 import io.chainfs.protocol.NamespaceMethods;
+import io.chainfs.protocol.StorageMethods;
+import io.chainfs.protocol.message.ErrorCode;
 import io.chainfs.simulation.cluster.ClusterOptions;
 import io.chainfs.simulation.cluster.StorageHost;
 import io.chainfs.storage.disk.SimulatedDisk;
@@ -49,6 +52,33 @@ class ReturningDiskScenarioTest extends Scenario {
     listDisks(diskIndex).forEach(disk -> disk.setReadsFailed(false));
     file.writeAndFlush(1000);
     file.closeAndVerify();
+  }
+
+  @Test
+  void readerWaitsForUnavailableReplicasIfTheOnlyListedOneIsCorrupt() {
+    file.closeAndVerify();
+    simulation.runFor(Duration.ofSeconds(3));
+    restartHosts();
+    network.addInterceptor(
+        frame -> {
+          if (frame.isRequest(StorageMethods.READ_REPLICA)
+              && frame.getDestination().equals(hosts.get(0).getName())) {
+            frame.forgeError(new ChainFsException(ErrorCode.CHECKSUM_MISMATCH, "damaged chunk"));
+            frame.drop();
+          }
+        });
+    for (StorageHost host : hosts.subList(1, 3)) {
+      host.getDisks().forEach(disk -> disk.setReadsFailed(true));
+      host.listReplicas().forEach(replica -> replica.read(0, (int) replica.getLength()));
+    }
+    simulation.runFor(Duration.ofSeconds(2));
+    assertThat(file.locateChain()).containsExactly(hosts.get(0));
+
+    simulation.schedule(
+        Duration.ofSeconds(3),
+        () -> hosts.forEach(host -> host.getDisks().forEach(disk -> disk.setReadsFailed(false))));
+
+    assertThat(file.verifyContent()).isEqualTo(FLUSHED_LENGTH);
   }
 
   @Test

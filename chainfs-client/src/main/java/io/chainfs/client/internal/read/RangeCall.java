@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import io.chainfs.protocol.ChainFsException;
 import io.chainfs.protocol.Checksums;
+import io.chainfs.protocol.Limits;
 import io.chainfs.protocol.NamespaceMethods;
 import io.chainfs.protocol.Shards;
 import io.chainfs.protocol.message.ErrorCode;
@@ -220,9 +221,7 @@ abstract class RangeCall<T> implements HedgedCall.Operation<T> {
       // The replicas may be corrupt in different chunks.
       length = Math.max(firstChunkBytes, length / 2);
       startRound();
-    } else if (corruptAnswerCount > 0
-        && corruptAnswerCount == block.getReplicasCount()
-        && ++corruptRoundCount == MAX_CORRUPT_ROUND_COUNT) {
+    } else if (isEveryReplicaCorrupt() && ++corruptRoundCount == MAX_CORRUPT_ROUND_COUNT) {
       fail(ErrorCode.CHECKSUM_MISMATCH, "every replica is corrupt: " + error.getMessage());
     } else if (retries.hasElapsed(context.readTimeout()) && attemptsByReplicaId.isEmpty()) {
       fail(
@@ -243,6 +242,12 @@ abstract class RangeCall<T> implements HedgedCall.Operation<T> {
                 }
               });
     }
+  }
+
+  /** The leader omits replicas that are only unavailable, so a shorter list proves nothing. */
+  private boolean isEveryReplicaCorrupt() {
+    return block.getReplicasCount() >= Limits.REPLICA_COUNT
+        && corruptAnswerCount == block.getReplicasCount();
   }
 
   /** A reader's length may include unflushed bytes that the only reachable member lacks. */
