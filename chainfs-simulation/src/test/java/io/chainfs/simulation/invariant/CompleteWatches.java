@@ -45,10 +45,11 @@ public final class CompleteWatches {
             .await(host.getClient().pollEvents(WatchRequest.getDefaultInstance()))
             .getCursor();
     cursor = startCursor;
-    host.runAtEachStart(this::pollEvents);
+    host.runAtEachStart(() -> pollEvents(/* contacted= */ false));
   }
 
-  private void pollEvents() {
+  /** {@code contacted} is whether this process has had a response. */
+  private void pollEvents(boolean contacted) {
     host.getClient()
         .pollEvents(
             WatchRequest.newBuilder()
@@ -62,13 +63,19 @@ public final class CompleteWatches {
               if (error == null) {
                 events.addAll(response.getEventsList());
                 cursor = response.getCursor();
-                pollEvents();
-              } else if (ChainFsException.from(error).getCode() == ErrorCode.TIMEOUT) {
-                pollEvents();
+                pollEvents(/* contacted= */ true);
+              } else if (isRetryable(ChainFsException.from(error), contacted)) {
+                pollEvents(contacted);
               } else {
                 failure = ChainFsException.from(error);
               }
             });
+  }
+
+  /** A client that has never reached a member fails early, because its addresses may be wrong. */
+  private static boolean isRetryable(ChainFsException error, boolean contacted) {
+    return error.getCode() == ErrorCode.TIMEOUT
+        || (!contacted && error.getMessage().startsWith("cannot reach the metadata service"));
   }
 
   /** Runs after the faults have stopped. Returns the number of events. */

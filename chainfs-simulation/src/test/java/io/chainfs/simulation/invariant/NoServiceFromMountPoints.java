@@ -21,7 +21,9 @@ public final class NoServiceFromMountPoints implements HistoryListener {
 
   @Override
   public void onFrameSent(SimulatedFrame frame) {
-    if (frame.isSuccessfulResponse(MembershipMethods.REGISTER_NODE)) {
+    // A response with a recorded boot ID registers nothing, and only asks for another request.
+    if (frame.isSuccessfulResponse(MembershipMethods.REGISTER_NODE)
+        && frame.parseResponse(MembershipMethods.REGISTER_NODE).getRecordedBootId() == 0) {
       StorageHost host = cluster.getStorageHost(frame.getDestination());
       long storageId = frame.parseRequest(MembershipMethods.REGISTER_NODE).getStorageId();
       if (cluster.getStorageHosts().contains(host)) {
