@@ -67,7 +67,7 @@ final class BlockMap {
         .thenCompose(
             page -> {
               blocks.applyTailPage(page);
-              return lacksOpenBlocks(page) ? blocks.fetchTail() : completedFuture(null);
+              return areOpenBlocksMissing(page) ? blocks.fetchTail() : completedFuture(null);
             })
         .thenApply(loaded -> blocks);
   }
@@ -228,7 +228,7 @@ final class BlockMap {
                 return failedFuture(failure);
               }
               applyTailPage(page);
-              if (lacksOpenBlocks(page)) {
+              if (areOpenBlocksMissing(page)) {
                 return fetchTail();
               }
               lastAppliedTailFetch = fetchNumber;
@@ -280,7 +280,7 @@ final class BlockMap {
             context.readTimeout());
   }
 
-  private static boolean lacksOpenBlocks(LocateBlocksResponse page) {
+  private static boolean areOpenBlocksMissing(LocateBlocksResponse page) {
     return page.getHasMore() && page.getFile().getOpen();
   }
 

@@ -45,7 +45,7 @@ final class ReplicatedLengthPoll {
                 acceptLength(answer.getLength());
                 result.complete(null);
               } else if (answer.getLength() > knownLength) {
-                askAllMembers();
+                queryAllMembers();
               } else {
                 lengthCurrent = true;
                 result.complete(null);
@@ -60,7 +60,7 @@ final class ReplicatedLengthPoll {
   }
 
   /** No member knows the others' lengths with fan-out, after a restart, or without the head. */
-  private void askAllMembers() {
+  private void queryAllMembers() {
     EventLoop.Timer timer =
         context.loop().schedule(query.getHedgeDelay(), () -> result.complete(null));
     result.thenRun(timer::cancel);
