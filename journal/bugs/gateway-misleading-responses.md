@@ -26,3 +26,13 @@ Rejected: discarding before the response, which makes every client send its whol
 Rejected: closing the connection, which hides the cause. Waiting for the outcome would last as long as the outage.
 
 **Test.** Both tests of `UnknownOutcomeIT` failed without the fix.
+
+## A conditional S3 Put got 503 instead of 404
+
+**How it showed.** A Put with `If-Match` that raced a delete sometimes got a retryable 503.
+
+**Cause.** The commit reports both an absent object and a moved ancestor as `FILE_NOT_FOUND`. The gateway told them apart by a second lookup, which found the object if it had been created again.
+
+**Fix.** The gateway reads the cause from the commit's error, whose prefix is a constant of `ObjectKeys`. Rejected: a new error code, because the result of a log entry must not change within a feature level.
+
+**Test.** `S3RaceIT` deletes and creates the object while a proxy holds the leader's responses, and failed without the fix. With it, 3,627 conditional Puts beside deletes and Puts of three keys got no 503, in one run.

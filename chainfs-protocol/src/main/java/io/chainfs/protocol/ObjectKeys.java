@@ -8,6 +8,9 @@ import io.chainfs.protocol.message.ObjectName;
 public final class ObjectKeys {
   public static final int MAX_PART_NUMBER = 10_000;
 
+  /** Starts the message of {@code FILE_NOT_FOUND} if the key's object is what is absent. */
+  public static final String ABSENCE_MESSAGE_PREFIX = "no such object: ";
+
   private ObjectKeys() {}
 
   /**

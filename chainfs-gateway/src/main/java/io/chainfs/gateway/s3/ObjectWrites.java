@@ -124,11 +124,13 @@ record ObjectWrites(S3Call call) {
       return call.client().getObjects().publishFile(file, change.build());
     } catch (PathNotFoundException e) {
       call.checkBucket(change.getName());
-      if (change.hasExpectedEtag() && call.findObject(change.getName()).isEmpty()) {
+      // Only the error tells what the commit found, because the object may exist again by now.
+      String message = e.toResponse().getMessage();
+      if (change.hasExpectedEtag() && message.startsWith(ObjectKeys.ABSENCE_MESSAGE_PREFIX)) {
         throw e;
       }
       // An ancestor was moved during the upload. The client's retry resolves the key again.
-      throw S3Error.SERVICE_UNAVAILABLE.createException(String.valueOf(e.getMessage()));
+      throw S3Error.SERVICE_UNAVAILABLE.createException(message);
     }
   }
 

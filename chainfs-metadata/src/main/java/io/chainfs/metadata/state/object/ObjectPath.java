@@ -50,7 +50,8 @@ public record ObjectPath(String key, ResolvedPath resolved, int bucketDepth) {
 
   public Inode requireObject() throws ChainFsException {
     if (!exists()) {
-      throw new ChainFsException(ErrorCode.FILE_NOT_FOUND, "no such object: " + resolved.path());
+      throw new ChainFsException(
+          ErrorCode.FILE_NOT_FOUND, ObjectKeys.ABSENCE_MESSAGE_PREFIX + resolved.path());
     }
     return resolved.getLastEntry().inode();
   }
