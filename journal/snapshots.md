@@ -84,3 +84,13 @@ Listing 300,000 entries took 0.97 s live, 0.85 s in a snapshot, and 0.97 s there
 `SnapshotModel` copies the tree before each snapshot. `SnapshotPropertyTest` compares random commands with it, and `ImmutableSnapshots` the simulator's logs.
 The simulator found one bug, in two of 1,200 seeds: after a restore, the length of a deleted file that a snapshot needed could be undecided, and no path let an operator decide it.
 `recover-lease --longest` now accepts the path that `admin recoveries` shows.
+
+## Bug: files near the path limits could not be read in a snapshot
+
+**How it showed.** A model tester could not restore a file at depth 256 with `cp -p`. A path near 8,192 bytes failed too.
+
+**Cause.** `/.snapshot/NAME` counted toward both limits.
+
+**Fix.** Queries of snapshots allow two more components and 266 more bytes. Live paths and log entries keep their limits.
+
+**Test.** `SnapshotCommandsTest.pathLimitsLeaveRoom…` and `SnapshotCommandsIT.fileAtBothPathLimitsIsRestored` failed without the fix.

@@ -11,6 +11,7 @@ import io.chainfs.client.ChainFsClient;
 import io.chainfs.client.ChainFsOutputStream;
 import io.chainfs.client.FileStatus;
 import io.chainfs.client.LengthMode;
+import io.chainfs.protocol.Limits;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -95,6 +96,25 @@ class SnapshotCommandsIT {
     await()
         .atMost(Duration.ofMinutes(1))
         .until(() -> client.getAdmin().getClusterSummary().getSnapshotBytes() == 0);
+  }
+
+  @Test
+  void fileAtBothPathLimitsIsRestored() throws IOException {
+    String directory = "/limits" + ("/" + "d".repeat(31)).repeat(Limits.MAX_PATH_DEPTH - 2);
+    String path = directory + "/" + "f".repeat(Limits.MAX_PATH_BYTES - directory.length() - 1);
+    String name = "s".repeat(255);
+    String saved = path.replace("/limits", "/limits/.snapshot/" + name);
+    writeLog(path, "content").close();
+    runner.expectSuccess("snapshot", "create", "/limits", name);
+
+    client.delete(path);
+    runner.expectSuccess("cp", "-p", saved, path);
+    assertThat(runner.expectSuccess("cat", path)).isEqualTo("content");
+
+    client.delete(path);
+    runner.expectSuccess("sync", "--snapshot", name, "/limits", "/limits");
+    assertThat(runner.expectSuccess("cat", path)).isEqualTo("content");
+    runner.expectSuccess("fsck", "/limits/.snapshot");
   }
 
   @Test

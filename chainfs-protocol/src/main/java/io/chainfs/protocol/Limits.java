@@ -22,6 +22,7 @@ public final class Limits {
   public static final int MAX_PATH_BYTES = 8192;
   public static final int MAX_NAME_BYTES = 1024;
   public static final int MAX_PATH_DEPTH = 256;
+  public static final int MAX_SNAPSHOT_NAME_BYTES = 255;
   public static final int MAX_PAGE_ENTRIES = 1000;
   public static final int MAX_TRASH_QUERY_FILES = 256;
   public static final int MAX_WAIT_MILLIS = 10_000;

@@ -10,6 +10,7 @@ import io.chainfs.metadata.message.CreateSnapshotCommand;
 import io.chainfs.metadata.state.query.SnapshotListing;
 import io.chainfs.metadata.state.store.Table;
 import io.chainfs.protocol.ChainFsException;
+import io.chainfs.protocol.Limits;
 import io.chainfs.protocol.message.CallId;
 import io.chainfs.protocol.message.ErrorCode;
 import io.chainfs.protocol.message.FileInfo;
@@ -60,6 +61,21 @@ class SnapshotCommandsTest {
             Commands.createDirectories("/parent/root/.snapshot/second"),
             createSnapshot("/parent/root/.snapshot/first", "nested"))) {
       fixture.assertRefused(command, ErrorCode.PERMISSION_DENIED);
+    }
+  }
+
+  @Test
+  void pathLimitsLeaveRoomForTheSnapshotName() throws ChainFsException {
+    String directory = "/parent/root" + ("/" + "d".repeat(31)).repeat(Limits.MAX_PATH_DEPTH - 3);
+    String path = directory + "/" + "f".repeat(Limits.MAX_PATH_BYTES - directory.length() - 1);
+    String name = "s".repeat(255);
+    fixture.createClosedFile(path, 1);
+    fixture.applyCommand(createSnapshot("/parent/root", name));
+    String saved = path.replace("/root", "/root/.snapshot/" + name);
+
+    assertThat(getStatus(ADMIN, saved).getPath()).isEqualTo(saved);
+    for (String tooLong : List.of(saved + "f", "/.snapshot" + path)) {
+      assertThatThrownBy(() -> getStatus(ADMIN, tooLong)).hasMessageContaining("above the limit");
     }
   }
 

@@ -18,6 +18,7 @@ import io.chainfs.metadata.state.snapshot.SnapshotTable;
 import io.chainfs.metadata.state.store.Arguments;
 import io.chainfs.protocol.BlockIds;
 import io.chainfs.protocol.ChainFsException;
+import io.chainfs.protocol.Limits;
 import io.chainfs.protocol.SnapshotMethods;
 import io.chainfs.protocol.message.ErrorCode;
 import io.chainfs.protocol.message.SetSnapshotScheduleRequest;
@@ -32,7 +33,6 @@ public final class SnapshotCommands {
   private static final int MAX_SNAPSHOTS_PER_ROOT = 1000;
 
   private static final int MAX_ROOT_COUNT = 1024;
-  private static final int MAX_NAME_BYTES = 255;
 
   /** The name of a scheduled snapshot has whole seconds. */
   private static final long MIN_INTERVAL_MILLIS = 1000;
@@ -227,7 +227,7 @@ public final class SnapshotCommands {
   }
 
   private static void checkName(String name) throws ChainFsException {
-    Arguments.checkTextLength("snapshot name", name, MAX_NAME_BYTES);
+    Arguments.checkTextLength("snapshot name", name, Limits.MAX_SNAPSHOT_NAME_BYTES);
     if (name.isEmpty()
         || name.equals(".")
         || name.equals("..")

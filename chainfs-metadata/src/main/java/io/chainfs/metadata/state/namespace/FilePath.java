@@ -6,14 +6,28 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.chainfs.metadata.state.store.Arguments;
 import io.chainfs.protocol.ChainFsException;
 import io.chainfs.protocol.Limits;
+import io.chainfs.protocol.SnapshotMethods;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 
 /** A validated absolute path. Repeated and trailing slashes are ignored. */
 public record FilePath(List<String> names) {
+  /** A path in a snapshot also has {@code /.snapshot/NAME}. */
+  private static final int MAX_SNAPSHOT_PATH_DEPTH = Limits.MAX_PATH_DEPTH + 2;
+
+  private static final int MAX_SNAPSHOT_PATH_BYTES =
+      Limits.MAX_PATH_BYTES
+          + getComponentBytes(SnapshotMethods.DIRECTORY_NAME)
+          + 1
+          + Limits.MAX_SNAPSHOT_NAME_BYTES;
+
   public static FilePath parse(String text) throws ChainFsException {
-    Arguments.checkTextLength("path", text, Limits.MAX_PATH_BYTES);
+    return parse(text, Limits.MAX_PATH_BYTES, Limits.MAX_PATH_DEPTH);
+  }
+
+  private static FilePath parse(String text, int maxBytes, int maxDepth) throws ChainFsException {
+    Arguments.checkTextLength("path", text, maxBytes);
     if (text.indexOf('\0') >= 0) {
       throw new ChainFsException(INVALID_ARGUMENT, "path contains a NUL character");
     }
@@ -32,8 +46,13 @@ public record FilePath(List<String> names) {
         names.add(name);
       }
     }
-    Arguments.checkLimit("path depth", names.size(), Limits.MAX_PATH_DEPTH);
+    Arguments.checkLimit("path depth", names.size(), maxDepth);
     return new FilePath(names);
+  }
+
+  /** Like {@link #parse}, with limits that admit every file of a snapshot. */
+  public static FilePath parseSnapshotPath(String text) throws ChainFsException {
+    return parse(text, MAX_SNAPSHOT_PATH_BYTES, MAX_SNAPSHOT_PATH_DEPTH);
   }
 
   public int getDepth() {
@@ -64,7 +83,16 @@ public record FilePath(List<String> names) {
    */
   @Override
   public String toString() {
+    return formatPath(Limits.MAX_PATH_BYTES);
+  }
+
+  /** Like {@link #toString}, with the limit of {@link #parseSnapshotPath}. */
+  public String formatSnapshotPath() {
+    return formatPath(MAX_SNAPSHOT_PATH_BYTES);
+  }
+
+  private String formatPath(int maxLength) {
     String text = "/" + String.join("/", names);
-    return text.length() <= Limits.MAX_PATH_BYTES ? text : ".../" + getLastName();
+    return text.length() <= maxLength ? text : ".../" + getLastName();
   }
 }

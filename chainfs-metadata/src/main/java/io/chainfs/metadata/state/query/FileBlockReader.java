@@ -114,7 +114,8 @@ public final class FileBlockReader {
     List<FileBlockIndex.Extent> extents =
         snapshots.listExtents(saved, request.getOffset(), pageSize + 1);
     FileInfo info =
-        SnapshotReader.createFileInfo(tables, saved.snapshot(), resolved.path().toString(), file);
+        SnapshotReader.createFileInfo(
+            tables, saved.snapshot(), resolved.path().formatSnapshotPath(), file);
     return createBlockPage(
         LocateBlocksResponse.newBuilder()
             .setFile(file.hasObject() ? info.toBuilder().setObject(file.getObject()).build() : info)

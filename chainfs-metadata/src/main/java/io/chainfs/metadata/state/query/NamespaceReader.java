@@ -49,7 +49,7 @@ public final class NamespaceReader {
     SnapshotPath saved = snapshots.resolvePath(caller, path);
     if (saved != null) {
       return SnapshotReader.createFileInfo(
-          tables, saved.snapshot(), saved.resolved().path().toString(), saved.getInode());
+          tables, saved.snapshot(), saved.resolved().path().formatSnapshotPath(), saved.getInode());
     }
     ResolvedPath resolved = tables.namespace.resolvePath(caller, path);
     return createFileInfo(resolved.path().toString(), resolved.requireEntry().inode());

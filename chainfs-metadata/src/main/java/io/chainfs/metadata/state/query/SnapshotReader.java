@@ -112,7 +112,7 @@ public final class SnapshotReader {
     if (!text.contains(SnapshotMethods.DIRECTORY_NAME)) {
       return null;
     }
-    FilePath path = FilePath.parse(text);
+    FilePath path = FilePath.parseSnapshotPath(text);
     List<DirectoryEntry> entries = new ArrayList<>(List.of(tables.namespace.getRoot()));
     SnapshotRoot root = null;
     SnapshotRecord snapshot = null;
