@@ -72,3 +72,8 @@ has 40,000 such pairs. Always pinging random peers would give standing evidence,
 on 400 nodes. So nodes probe only once a link has failed between two healthy nodes, and the working links give
 components. With the old writer, which named only nodes, 2 of 3 seeds of a 4/4 split still stalled over 3 s. With
 link suspects, 60 of 60 passed.
+
+## Bug: a node stopped matching between two samples
+
+`NodeSelector.findLightlyLoadedNode` assumed that a filter that had matched once would match again. Responsiveness depends on the time, so the second sample could be null,
+and a `NullPointerException` failed the allocation. The first sample is now used. `NodeSelectorTest` fails with the fix, c709dfca3, reverted.
