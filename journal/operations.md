@@ -34,3 +34,8 @@ tokens, so the old key is dropped at once, two heartbeats after the new one is a
 
 Wrong guess: that only metadata signs. Nodes sign the lengths that readers record in metadata, so an open could fail with
 `PERMISSION_DENIED` during a rotation. A merge conflict showed this, not a test. Readers now ask the member again.
+
+## Bug: a stop by SIGTERM left no log line
+
+A log ended in the same way after SIGTERM and after SIGKILL, because the shutdown hook logged only failures. Members, storage nodes, gateways and mounts now log the signal and the duration of their shutdown.
+`ShutdownLogIT` covers the first three, and failed without the fix.

@@ -3,6 +3,8 @@ package io.chainfs.bench.support;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.InterruptedIOException;
+import java.time.Duration;
+import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -11,15 +13,25 @@ public final class Cleanup implements Closeable {
   private static final Logger LOGGER = LoggerFactory.getLogger(Cleanup.class);
 
   private final Closeable action;
-  private final Thread shutdownHook = new Thread(this::runAtShutdown, "cleanup");
+  private final Thread shutdownHook;
   private boolean finished;
 
-  private Cleanup(Closeable action) {
+  private Cleanup(Closeable action, Consumer<Cleanup> signalHandler) {
     this.action = action;
+    shutdownHook = new Thread(() -> signalHandler.accept(this), "cleanup");
   }
 
   public static Cleanup register(Closeable action) throws InterruptedIOException {
-    Cleanup cleanup = new Cleanup(action);
+    return addShutdownHook(new Cleanup(action, Cleanup::runAtShutdown));
+  }
+
+  /** Like {@link #register}, and logs the start and the end of a shutdown by a signal. */
+  public static Cleanup registerServer(String serverName, Closeable server)
+      throws InterruptedIOException {
+    return addShutdownHook(new Cleanup(server, cleanup -> cleanup.stopServer(serverName)));
+  }
+
+  private static Cleanup addShutdownHook(Cleanup cleanup) throws InterruptedIOException {
     try {
       Runtime.getRuntime().addShutdownHook(cleanup.shutdownHook);
     } catch (IllegalStateException e) {
@@ -47,6 +59,16 @@ public final class Cleanup implements Closeable {
         cancel();
       }
     }
+  }
+
+  private void stopServer(String serverName) {
+    LOGGER.info("The {} received a termination signal and is stopping", serverName);
+    long startNanos = System.nanoTime();
+    runAtShutdown();
+    LOGGER.info(
+        "The {} stopped after durationMillis={}",
+        serverName,
+        Duration.ofNanos(System.nanoTime() - startNanos).toMillis());
   }
 
   private void runAtShutdown() {

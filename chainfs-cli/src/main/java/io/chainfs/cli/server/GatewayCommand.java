@@ -82,7 +82,7 @@ public final class GatewayCommand extends ClientCommand {
             s3Root,
             settings,
             PING_INTERVAL.parse(pingInterval));
-    try (Cleanup unused = Cleanup.register(server)) {
+    try (Cleanup unused = Cleanup.registerServer("gateway", server)) {
       LoggerFactory.getLogger(GatewayCommand.class)
           .info(
               "The gateway listens on {}",

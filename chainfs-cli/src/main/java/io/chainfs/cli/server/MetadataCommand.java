@@ -61,7 +61,7 @@ public final class MetadataCommand extends ServerCommand {
       return;
     }
     MetadataServer server = MetadataServer.start(settings);
-    try (Cleanup unused = Cleanup.register(server::close)) {
+    try (Cleanup unused = Cleanup.registerServer("metadata member", server::close)) {
       Thread warmUp = new Thread(() -> runWarmUp(settings, server), "warm-up");
       warmUp.setDaemon(true);
       warmUp.start();

@@ -48,7 +48,7 @@ public final class MountCommand extends ClientCommand {
     RemotePath root = parsePath(path);
     Mount mount =
         new Mount(root.client(), root.path(), mountPoint, readOnly, allowOther, allowPageCache);
-    try (Cleanup unused = Cleanup.register(mount)) {
+    try (Cleanup unused = Cleanup.registerServer("mount", mount)) {
       getErrorWriter().println("Mounted " + root + " at " + mountPoint);
       mount.awaitUnmount();
     }

@@ -19,7 +19,7 @@ public final class StorageCommand extends ServerCommand {
   @Override
   void runServer(Settings settings) throws IOException, InterruptedException {
     StorageServer server = StorageServer.start(settings);
-    try (Cleanup unused = Cleanup.register(server::close)) {
+    try (Cleanup unused = Cleanup.registerServer("storage node", server::close)) {
       server.awaitTermination();
     }
   }
