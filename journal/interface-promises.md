@@ -115,11 +115,3 @@ A model that had not written them read every removed or changed line of the gate
 | `ChainLinkTest.timeoutFollowsALongRoundTrip` | Two silences instead of one | Unchanged: the detector now needs two slow pings |
 | `GatewayLog` | Resumes after `LEASE_LOST` in an open stream, and retries `UNAVAILABLE` | Unchanged: docs/gateway.md prescribes both, and a refused resume still ends the writer |
 | `AdminCommandsIT`, maintenance | Checks the next byte's chain instead of the first block's | Unchanged: a continuation leaves the old block in place |
-
-## Leads that are not diagnosed
-
-Model testers saw each of these once or rarely. None lost a byte.
-
-- After a kill of a whole cluster on overloaded cores, `cluster start` reported no writable node although all had registered, and two snapshots timed out. It recovered, and four more kills did not repeat it.
-- An S3 Put with `If-Match` that races a delete sometimes gets a retryable 503 instead of 404.
-- A file at depth 256 cannot be restored from a snapshot with `cp -p`, because its path there exceeds the depth limit.

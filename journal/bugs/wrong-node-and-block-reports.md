@@ -10,3 +10,14 @@
 | The page said that the cluster accepts writes in a partition that left no chain. | It ignored `LinkGraph`. | `AdminTest.statusPageReportsAPartitionThatLeavesNoChain` |
 
 Each test failed without its fix. The tester later showed the wrong missing count on real processes too. **Cost.** None known.
+
+## `cluster start` reported no writable node
+
+**How it showed.** Once, after a kill of a whole cluster on overloaded cores, although all nodes had registered. Two snapshots timed out, and the cluster then recovered.
+
+**Cause.** After 20 s, a single query decided, and one without an answer within 3 s counted as zero nodes. Three more kills on overloaded cores did not repeat it, but pausing the members for 35 s gave the same message.
+A stalled leader would explain the snapshots too. That is an inference: the original logs were not read.
+
+**Fix.** `WritabilityCheck` waits up to two more minutes while no leader answers or enough nodes can still recover, and its error names a silent leader. A full cluster still fails after 20 s.
+
+**Test.** `WritabilityCheckTest` scripts the leader's answers.

@@ -6,7 +6,6 @@ import io.chainfs.cli.support.Polling;
 import io.chainfs.protocol.AdminMethods;
 import io.chainfs.protocol.ChainFsException;
 import io.chainfs.protocol.GroupMethods;
-import io.chainfs.protocol.Limits;
 import io.chainfs.protocol.RpcMethod;
 import io.chainfs.protocol.StorageMethods;
 import io.chainfs.protocol.message.AcceptDirectoriesRequest;
@@ -25,6 +24,7 @@ import io.chainfs.transport.netty.NettyTransport;
 import io.chainfs.transport.rpc.RpcClient;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -37,7 +37,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Asks the nodes of a local cluster for their state, with blocking calls. */
-final class ClusterProbe implements AutoCloseable {
+final class ClusterProbe implements AutoCloseable, WritabilityCheck.Leader {
   private static final Logger LOGGER = LoggerFactory.getLogger(ClusterProbe.class);
   private static final Duration CALL_TIMEOUT = Duration.ofSeconds(3);
   private static final Duration START_TIMEOUT = Duration.ofMinutes(2);
@@ -109,35 +109,32 @@ final class ClusterProbe implements AutoCloseable {
   }
 
   private Optional<NodeInfo> findChange(LocalNode node) {
+    return listNodes().stream()
+        .flatMap(List::stream)
+        .filter(info -> info.hasDirectoryChange() && info.getAddress().equals(node.getAddress()))
+        .findFirst();
+  }
+
+  @Override
+  public Optional<List<NodeInfo>> listNodes() {
+    List<NodeInfo> nodes = new ArrayList<>();
     ListNodesRequest.Builder request = ListNodesRequest.newBuilder();
     while (true) {
-      ListNodesResponse page =
-          callLeader(AdminMethods.LIST_NODES, request.build())
-              .orElse(ListNodesResponse.getDefaultInstance());
-      Optional<NodeInfo> change =
-          page.getNodesList().stream()
-              .filter(
-                  info -> info.hasDirectoryChange() && info.getAddress().equals(node.getAddress()))
-              .findFirst();
-      if (change.isPresent() || !page.getHasMore()) {
-        return change;
+      Optional<ListNodesResponse> page = callLeader(AdminMethods.LIST_NODES, request.build());
+      if (page.isEmpty()) {
+        return Optional.empty();
       }
-      request.setStartAfterStorageId(page.getNodes(page.getNodesCount() - 1).getStorageId());
+      nodes.addAll(page.get().getNodesList());
+      if (!page.get().getHasMore()) {
+        return Optional.of(nodes);
+      }
+      request.setStartAfterStorageId(nodes.get(nodes.size() - 1).getStorageId());
     }
   }
 
-  /** Waits for all storage nodes to enter placement, which full or decommissioned ones never do. */
   void awaitWritable() throws IOException {
-    int nodeCount = cluster.getNodes(ServerRole.STORAGE).size();
-    if (Polling.waitUntil(WRITABLE_TIMEOUT, () -> countWritableNodes() >= nodeCount)) {
-      return;
-    }
-    int writableNodeCount = countWritableNodes();
-    if (writableNodeCount < Limits.REPLICA_COUNT) {
-      throw new IOException(
-          "the cluster runs at %s, but only %d storage nodes accept writes; see 'chainfs admin nodes'"
-              .formatted(cluster.getUri(), writableNodeCount));
-    }
+    new WritabilityCheck(this, cluster.getUri(), WRITABLE_TIMEOUT, START_TIMEOUT)
+        .awaitWritableNodes(cluster.getNodes(ServerRole.STORAGE).size());
   }
 
   @Override
@@ -194,10 +191,10 @@ final class ClusterProbe implements AutoCloseable {
     return call(node, StorageMethods.READ_REPLICA, ReadReplicaRequest.getDefaultInstance());
   }
 
-  private int countWritableNodes() {
+  @Override
+  public Optional<Integer> countWritableNodes() {
     return callLeader(AdminMethods.GET_CLUSTER_SUMMARY, Empty.getDefaultInstance())
-        .map(ClusterSummary::getWritableNodeCount)
-        .orElse(0);
+        .map(ClusterSummary::getWritableNodeCount);
   }
 
   /** Yields no response without a leader, or after an error. */
