@@ -95,8 +95,9 @@ These are the failures of the seeds from 70,000,001 on.
 | 70009810, 70014910 | A read failed with `CHECKSUM_MISMATCH`. | Product: [unavailable replicas were taken for corrupt](bugs/unavailable-replicas-taken-for-corrupt.md). | The reader waits for them. |
 | 70006184 | `Liveness`: a restore waited for a node forever. | Harness: the node had exited after a failed sync. The restore started it for its survey and stopped it again, which erased the exit cause, so the supervisor never restarted it. | The restore keeps the exit cause. |
 | 70013827 | `StandbyRecords`: a standby was left behind. | Checker: the standby had become a member. After a `declare-lost`, lease recovery quarantined it on purpose, in a record without a stamp, which the checker took for a standby's stamp 0. | The checker remembers the committed members. |
-| 70016540 | `CompleteWatches`: a watch failed with `UNAVAILABLE`. | Checker: the watcher restarted while no member was reachable, and got the documented error of a client without a first contact. | The watcher retries that error until its process has had a response. |
+| 70016540, 70026900 | `CompleteWatches`: a watch failed with `UNAVAILABLE`. | Checker: the watcher restarted while no member was reachable, and got the documented error of a client without a first contact. | The watcher retries that error until its process has had a response. |
 | 70018387 | `NoServiceFromMountPoints`: a node served from a mount point. | Checker: a copy of the node's disks ran at another address, so a new node was allowed. The checker took a response that only names the recorded boot ID for a registration of the original. | Only a completed registration counts. |
+| 70028441 | `NoServiceFromMountPoints`: a node served from a mount point. | Product: [a removed node was not compared with its own tombstone](bugs/decommissioned-node-returns.md#with-a-copy-in-one-mount-point). | The leader compares it. |
 
 ## Checkers that excused too much
 

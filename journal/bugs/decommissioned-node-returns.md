@@ -22,3 +22,11 @@
   Below level 5, a record with a mounted directory is not removed.
 - **Rejected.** Keeping the record while a node waits for it. That is soft state: a later start, or an election between two requests, finds the record gone.
 - **Test.** Both cases of `MountPointScenarioTest.decommissionedNodeWithoutDisksWaitsAfterTheRemovalOfItsRecord` failed without the fix.
+
+## With a copy in one mount point
+
+- **How it showed.** In the simulator's seed 70028441, a decommissioned node started on a mount point that held a copy of its journal. It waited until its record was removed, and then served.
+  It held no replicas and stayed decommissioned, but after a `decommission --cancel` it would have written to the mount point.
+- **Cause.** The leader compared a node only with the tombstones of other storage IDs, and this node had kept its own.
+- **Fix.** A node's own tombstone takes the role of its record if a configured path leads to another mount.
+- **Test.** All cases of `MountPointScenarioTest.decommissionedNodeWithoutOneDiskWaitsAfterTheRemovalOfItsRecord` failed without the fix. The one without a copy already waited, with a vaguer reason.

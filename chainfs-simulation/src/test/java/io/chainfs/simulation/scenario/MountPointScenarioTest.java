@@ -108,6 +108,37 @@ class MountPointScenarioTest extends Scenario {
     assertNeedsAcceptance(host);
   }
 
+  /** The node keeps its storage ID, because it finds its journal or a copy of it. */
+  @ParameterizedTest
+  @CsvSource({"0,true", "1,true", "1,false"})
+  void decommissionedNodeWithoutOneDiskWaitsAfterTheRemovalOfItsRecord(
+      int diskIndex, boolean copied) {
+    file.closeAndVerify();
+    startDecommission();
+    simulation.runFor(REPAIR_DURATION);
+    host.crash();
+    simulation.runFor(REPAIR_DURATION);
+    assertThat(cluster.awaitLeader().readState().getNode(host.getStore().getStorageId())).isNull();
+    SimulatedDisk disk = host.getDisks().get(diskIndex);
+    if (copied) {
+      host.unmountCopiedDisk(disk);
+    } else {
+      host.unmountDisk(disk);
+    }
+
+    assertThat(assertWaits(host).getStateReason()).contains("is on another mount");
+
+    simulation.await(startAcceptance(host, getChange(host)));
+    simulation.runUntil(host::isReady);
+    assertThat(
+            cluster
+                .awaitLeader()
+                .readState()
+                .getNode(host.getStore().getStorageId())
+                .getDecommissioning())
+        .isTrue();
+  }
+
   @Test
   void emptyDisksOnTheSameMountsServeAfterADecommission() {
     file.closeAndVerify();

@@ -22,7 +22,7 @@ import java.util.UUID;
  * is a rollback, which needs no operator. A node that loses its mounts, its address and its host
  * name at once looks new.
  *
- * @param record the node's committed record, or the default instance
+ * @param record the node's committed record, its tombstone's location, or the default instance
  * @param displacedNodes the stopped nodes whose address or directories the node would take
  */
 record DirectoryComparison(

@@ -24,6 +24,7 @@ import io.chainfs.protocol.message.RegisterNodeRequest;
 import io.chainfs.protocol.message.RegisterNodeResponse;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
@@ -108,8 +109,15 @@ public final class RegistrationService {
       RegisterNodeRequest request, List<NodeRecord> displacedNodes) {
     return new DirectoryComparison(
         request.toBuilder().clearOpenReplicas().clearLoad().build(),
-        getRecord(request),
+        findOwnVacatedLocation(request).orElseGet(() -> getRecord(request)),
         displacedNodes);
+  }
+
+  /** A removed node that lacks a mount keeps its storage ID if it finds its journal or a copy. */
+  private Optional<NodeRecord> findOwnVacatedLocation(RegisterNodeRequest request) {
+    return streamLocationsWithOtherMount(request)
+        .filter(location -> location.getStorageId() == request.getStorageId())
+        .findFirst();
   }
 
   /** Unlike the registry's record, this one has the latest committed sequence number. */
@@ -172,10 +180,15 @@ public final class RegistrationService {
 
   /** A removed node's service may still start, and its mounts may be missing then. */
   private Stream<NodeRecord> streamVacatedLocations(RegisterNodeRequest request) {
+    return streamLocationsWithOtherMount(request)
+        .filter(location -> NodeSuccession.sharesLocation(location, request));
+  }
+
+  /** Returns the tombstones in which a path of an unrecorded node leads to another mount. */
+  private Stream<NodeRecord> streamLocationsWithOtherMount(RegisterNodeRequest request) {
     return registry.findNode(request.getStorageId()) != null
         ? Stream.empty()
         : runtime.getView().listVacatedLocations().stream()
-            .filter(location -> NodeSuccession.sharesLocation(location, request))
             .filter(location -> DirectoryComparison.hasOtherMount(request, location));
   }
 
