@@ -15,7 +15,7 @@
 
   <properties>
     <argLine>
-      -XX:+UseParallelGC -Xmx2g -Dchainfs.log.level=${chainfs.log.level}
+      -XX:+UseParallelGC -Xmx3g -Dchainfs.log.level=${chainfs.log.level}
       -Djava.util.concurrent.ForkJoinPool.common.parallelism=7
     </argLine>
     <!-- Injected faults would log thousands of errors. -->
