@@ -98,6 +98,7 @@ These are the failures of the seeds from 70,000,001 on.
 | 70016540, 70026900 | `CompleteWatches`: a watch failed with `UNAVAILABLE`. | Checker: the watcher restarted while no member was reachable, and got the documented error of a client without a first contact. | The watcher retries that error until its process has had a response. |
 | 70018387 | `NoServiceFromMountPoints`: a node served from a mount point. | Checker: a copy of the node's disks ran at another address, so a new node was allowed. The checker took a response that only names the recorded boot ID for a registration of the original. | Only a completed registration counts. |
 | 70028441 | `NoServiceFromMountPoints`: a node served from a mount point. | Product: [a removed node was not compared with its own tombstone](bugs/decommissioned-node-returns.md#with-a-copy-in-one-mount-point). | The leader compares it. |
+| 70032672 | `NoUnexplainedWaits`: a node waited with its real disks. | Product: [it had refreshed the marker in an unaccepted copy](bugs/refused-start-writes-to-mount-point.md#a-marker-in-the-copy-outdated-the-real-disk). | Markers wait for the acceptance. |
 
 ## Checkers that excused too much
 

@@ -479,7 +479,14 @@ final class ShardStore implements ReplicaStore, SegmentedLog.Listener, StoredRep
     compactor.onLogProgress();
     signal.checkBudgets();
     if (checkpointer.isDue()) {
-      checkpointer.writeCheckpoint().thenRun(nodeState::onCheckpointWritten);
+      checkpointer.writeCheckpoint().thenRun(this::onCheckpointWritten);
+    }
+  }
+
+  /** A new marker in an unaccepted copy would make the real directory look rolled back. */
+  private void onCheckpointWritten() {
+    if (directoriesAccepted.isDone()) {
+      nodeState.onCheckpointWritten();
     }
   }
 

@@ -6,6 +6,7 @@ import io.chainfs.protocol.ChainFsException;
 import io.chainfs.storage.active.ReplicaTable;
 import io.chainfs.storage.active.WitnessMemory;
 import io.chainfs.storage.disk.SimulatedDisk;
+import io.chainfs.storage.log.LogLayout;
 import io.chainfs.storage.replica.Replica;
 import io.chainfs.storage.volume.ReplicaFileName;
 import java.time.Duration;
@@ -109,6 +110,27 @@ class UnregisteredStoreTest {
     fixture.startStore().runBackgroundWork();
 
     fixture.assertIntact(1, 4 * REPLICA_BYTES);
+  }
+
+  @Test
+  void checkpointOnACopyDoesNotOutdateTheRealDataDirectory() throws ChainFsException {
+    fixture.createReplica(1, REPLICA_BYTES, true);
+    fixture.losePower();
+    SimulatedDisk.Snapshot mounted = dataDisk.takeSnapshot();
+
+    runWithoutLeader();
+    String checkpointName = LogLayout.getCheckpointName(0);
+    byte[] firstCheckpoint = fixture.journalDisk.readFile(checkpointName);
+    for (int logIndex = 1; logIndex <= 100; logIndex++) {
+      fixture.simulation.await(fixture.store.recordWitnessedLogIndex(logIndex, 1));
+    }
+    assertThat(fixture.journalDisk.readFile(checkpointName)).isNotEqualTo(firstCheckpoint);
+    fixture.closeStore();
+    dataDisk.rollBack(mounted);
+    runWithoutLeader();
+
+    assertThat(fixture.store.getDirectories().isChanged()).isFalse();
+    assertThat(fixture.getReplica(1).isAvailable()).isTrue();
   }
 
   @Test
