@@ -20,7 +20,47 @@ one client per writer and no prefill. Its stream writer failed, so it ran withou
 Storage machines have 2 virtual cores, drivers 4, and metadata members 4, or 8 in the large run. Their hosts have other tenants, their speeds differ by up to a factor of 2, and their traffic passes through
 user-space tunnels on their own cores. Above 256 machines, a tunnel that was idle for 30 s delays its next packet. So ratios mean more than milliseconds.
 
-## Where the time goes at full size
+## The release on 400 machines
+
+Question 4, in **one run** of a088fdc6: 400 storage machines in 20 racks, and 2,000 writers on 40 drivers. The second window had blocks of 128 MiB that were filled uniformly, and 16 streams of 2 GiB files.
+All drivers finished without an error, and verified 6.6 and 146.8 GB of logs. The plan was rehearsed once on 48 machines with 16c3d7e2, with a rack of four and a warm-up that was 20 s shorter.
+
+| Median driver; slowest driver, ms | 400, no fault, 40 s | 48, no fault, 40 s | 400, streams and faults, 85 s | 48, the same |
+|---|---|---|---|---|
+| p50 | 13; 43 | 13; 16 | 13; 22 | 15; 15 |
+| p99 | 39; 140 | 42; 49 | 50; 100 | 64; 67 |
+| p99.9 | 71; 213 | 91; 96 | 1,999; 2,277 | 303; 420 |
+| Highest | 196; 326 | 255; 259 | 2,785; **2,966** | 819; 926 |
+| 1,000 records/s; flushes/s | 400; 217 | 48; 28 | 400; 214 | 48; 26 |
+| Streams, MB/s each | | | 8 to 10 | 7 |
+
+Without faults, the median driver's tail holds. The slowest of the 40 had 2.2 times the p99.9 of the slowest of 4; the worst steal time of a driver was 60%.
+
+| Phase | Limit, ms | Half | 90% | Last | Highest latency of a record |
+|---|---|---|---|---|---|
+| Flush call without faults, by driver's p50 | 6.6: three round trips of 2.0 and a sync | 8.0 | 9.1 | 24 | |
+| Three kills, until each of 15, 4 and 19 chains had changed | 33: a missed flush, 12 round trips and three syncs | 114, 103, 122 | 128, 103, 164 | 136, 103, 175 | 145, 115, 140 |
+| Three freezes, 18, 22 and 17 chains | 33 | 111, 145, 116 | 173, 152, 656 | 965, 277, 710 | 934, 264, 672 |
+| The leader killed and a rack of 20 frozen at one instant, until the new leader served | 500 | 717 | | | |
+| The same, until each of about 350 chains had changed | 750 | 2,600 | 2,750 | 2,890 | **2,966** |
+
+The median second of that window had a flush of 155 ms, so the kills do not stand out. Storage machines spent 13% of their time in user space, 44% in the kernel and 32% idle; 0.6 of their 2 cores went to the tunnels.
+
+**The target of 2 s for a rack and the leader is missed.** On 48 machines the same fault cost 0.82 s, and in the first run on 400, with a leader that was 2 s old, the rack cost 0.95 s.
+The changes themselves took 30 to 160 ms; writers waited for the new leader to grant them, which it first did 1.0 s after it began to serve, and mostly after 1.4 to 2.1 s.
+
+The cause is **inferred, not isolated.** A new leader has no connections, so its first probe of each node includes a TLS handshake, beside those of all nodes and stalled writers. Here it may also meet an idle tunnel.
+`SuspicionProber` requires a silence of four times the peers' response time, and declines the request if that exceeds 2 s. First probes of 0.4 to 0.5 s would explain the result, but their times were not recorded.
+Two remedies were not built, because only another run of this size could confirm them: applying the factor to a second probe instead of the handshake, and followers that keep their connections to the nodes.
+
+**Standbys catch up slowly after a prefill.** The prefill creates 130 GB of open blocks at once, which real logs do not. Of 2,000 standbys, 1,807 were unready 5 s after it, 504 after 42 s, and 59 after 102 s.
+So the single faults met 5 to 12% unready standbys, which probably explains the slowest chains of the freezes. While logs grew from nothing, 0 to 16 were unready.
+On 48 machines, 122 of 240 were unready 21 s after the prefill, so the tables below probably overstate how often a real log lacks its standby. The rack's loss left 407 unready after 8 s, and 145 after 20 s.
+
+**Streams are slow beside logs:** 141 MB/s in all, against 367 in the first run, which preceded the [tighter throttle](background-throttle.md#fourth-pass-a-target-that-follows-the-tail). No stream finished its 2 GiB in the 127 s.
+The throttle's margin is a fifth of a journal write, or 0.13 ms, which is under 2% of a flush on this network. A margin that includes the round trips was not built.
+
+## The first run on 400 machines
 
 One run of e54d96cf: 400 storage machines in 20 racks, 2,000 writers on 40 drivers, and 16 streams of 2 GiB files that wrote 367 MB/s in all.
 Blocks of 128 MiB were filled uniformly. The window had 80 s, in which a node was killed, one was frozen, the leader was killed, and 3 s later a rack was frozen.
