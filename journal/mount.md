@@ -172,6 +172,25 @@ It is not fixed: `remotelyMovedDirectoryOpensBesideLocalRenames` is an expected 
 | Delay the reply until no rename runs | The kernel takes the mutex before it sends a request |
 | A new node ID under each parent | It would end the error. But a working directory would keep its old `..` for good, and inotify and locks would stay on the old inode: wrong answers in place of an error. |
 
+## Moves by copying
+
+`shutil.move` copies and deletes after any error, and [the guard](snapshots.md#counter-examples-to-the-sketch) knew only renames that snapshots forbid. A model tester lost the bytes that a log had synced after its copy:
+in 3 of 3 moves after `EDQUOT`, and in 6 of 24 after the `ESTALE` above, for which the mount gets no `RENAME`. It never sees `EXDEV`, or `ENOENT` for the destination's parent, either.
+
+| Option | Result |
+|---|---|
+| Start the guard after every failed `RENAME` | Rejected: it misses the kernel's errors, and would refuse the usual cleanup of a temporary tree |
+| Refuse or trash every deletion of an open file | Rejected: it changes plain `rm`, and a writer can close between the copy and the deletion |
+| Start the guard when a thread, after a failed rename or lookup, opens an entry and then creates one of its type | Chosen (`CopyDetector`). A lookup of a moved directory counts as failed unless the thread's next request names that directory. |
+| Whatever preceded it, trash a file that the deleting thread has opened for reading, unless it is closed and unchanged | Chosen for all other cases (`ReadVersions`). A wrong guess costs quota until the trash expires, and no error. |
+
+Three tests of `MountMoveIT` failed before. The tester's script now loses nothing in 3 moves after `EDQUOT` and 14 after `ESTALE`. The second rule needs a trash, remembers 65,536 opens, and misses a file that was created in a tree after its copy. Neither rule sees a deletion by another thread.
+
+## The length of a fenced writer
+
+A writer's `lseek` answers from its own length, which `KernelLength` took for a read of the cluster and gave to overlapping `stat` calls. After a fence, a model tester got 10 instead of 20 in about 3% of them.
+A local length now never answers a read, and one below the published length is read from the cluster. `KernelLengthTest` has both orders. The tester's script then got no wrong length in three runs.
+
 ## Reads after a remote truncation
 
 A stream reads the blocks that it has located, so `pread` on an old descriptor returned the earlier content after another machine had truncated, rewritten and closed the file.

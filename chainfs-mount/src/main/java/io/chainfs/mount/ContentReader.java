@@ -55,6 +55,12 @@ final class ContentReader {
     replaceStream(null);
   }
 
+  /** Requires {@link #openStream}, and must precede the first read. */
+  ReadVersions.Version getVersion() {
+    ChainFsInputStream stream = Objects.requireNonNull(input);
+    return new ReadVersions.Version(node.id, stream.getLength(), stream.getTruncationCount());
+  }
+
   /** Fills {@code target}, unless the file ends first: programs take a short read for the end. */
   void readData(long offset, ByteBuffer target) throws IOException {
     while (true) {

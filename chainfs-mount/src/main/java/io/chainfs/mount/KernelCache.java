@@ -5,6 +5,7 @@ import io.chainfs.mount.fuse.FuseConnection;
 import java.io.IOException;
 import java.util.OptionalLong;
 import java.util.concurrent.atomic.AtomicBoolean;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -66,13 +67,30 @@ final class KernelCache {
     }
   }
 
+  /** Returns the attributes for a reply. {@code writer} is that of the request's handle. */
+  Attributes readAttributes(Node node, @Nullable LeasedWriter writer) throws IOException {
+    // A log's lseek to its end must not wait for the metadata service, since its flush does not.
+    if (writer != null && !writer.hasFailed()) {
+      long startNanos = System.nanoTime();
+      // The stored length may precede the truncation of the open.
+      Attributes local = writer.addLocalChanges(node.attributes.withLength(0), /* leased= */ true);
+      if (node.kernelLength.publishLocalLength(
+          local.length(), startNanos, increased -> raiseLength(node, increased))) {
+        return local;
+      }
+    }
+    long startNanos = System.nanoTime();
+    return publishLength(node, resolver.readAttributes(node), startNanos);
+  }
+
   /**
    * Returns the attributes for a reply. The kernel ignores that reply's length if it has applied a
    * concurrent, possibly older one, and {@code lseek} and {@code sendfile} would use that.
    *
    * @param startNanos a time before {@code attributes} were read
    */
-  Attributes publishLength(Node node, Attributes attributes, long startNanos) throws IOException {
+  private Attributes publishLength(Node node, Attributes attributes, long startNanos)
+      throws IOException {
     if (attributes.directory()) {
       return attributes;
     }
@@ -89,7 +107,7 @@ final class KernelCache {
   }
 
   /**
-   * Must follow {@link #publishLength} in a request of {@code lseek}, which returns the kernel's
+   * Must follow {@link #readAttributes} in a request of {@code lseek}, which returns the kernel's
    * length instead of the reply's. Its caller holds the inode's lock, which excludes local changes.
    */
   void refreshLength(Node node) throws IOException {

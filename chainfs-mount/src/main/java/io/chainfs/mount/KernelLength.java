@@ -20,8 +20,11 @@ final class KernelLength {
 
   private long publishedLength;
 
-  /** The start of the read that returned {@link #publishedLength}. It never decreases. */
+  /** The start of the last published read. It never decreases. */
   private long readStartNanos;
+
+  /** Whether a writer has raised {@link #publishedLength} since that read. */
+  private boolean publishedByWriter;
 
   /** When {@link #publishedLength} last changed. */
   private long changeNanos;
@@ -53,12 +56,35 @@ final class KernelLength {
     }
     if (startNanos - readStartNanos < 0) {
       // That read began and ended during this one, so its result is valid for both.
-      return OptionalLong.of(publishedLength);
+      return publishedByWriter ? OptionalLong.empty() : OptionalLong.of(publishedLength);
     }
     if (length < publishedLength && startNanos - changeNanos < 0) {
       // Only a read that follows the greater length can tell a truncation from concurrent growth.
       return OptionalLong.empty();
     }
+    applyLength(length, startNanos, growthHandler);
+    readStartNanos = startNanos;
+    publishedByWriter = false;
+    return OptionalLong.of(length);
+  }
+
+  /**
+   * Like {@link #publishLength}, for a writer's own length. The writer may have been fenced, so its
+   * length never answers a read, and never lowers the result of one.
+   *
+   * @return false if the length must be read from the cluster
+   */
+  synchronized boolean publishLocalLength(
+      long length, long startNanos, LongConsumer growthHandler) {
+    if (startNanos - truncationNanos < 0 || length < publishedLength) {
+      return false;
+    }
+    publishedByWriter |= length > publishedLength;
+    applyLength(length, startNanos, growthHandler);
+    return true;
+  }
+
+  private void applyLength(long length, long startNanos, LongConsumer growthHandler) {
     Assignment last = assignment.get();
     if (last != null && startNanos - last.nanos() >= 0) {
       assignment.compareAndSet(last, null);
@@ -76,8 +102,6 @@ final class KernelLength {
       publishedLength = length;
       changeNanos = System.nanoTime();
     }
-    readStartNanos = startNanos;
-    return OptionalLong.of(length);
   }
 
   synchronized long getPublishedLength() {

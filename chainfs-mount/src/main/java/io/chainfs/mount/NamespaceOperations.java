@@ -19,12 +19,27 @@ record NamespaceOperations(
     NodeTable nodes,
     PathResolver resolver,
     Leases leases,
-    RefusedRenames refusedRenames) {
+    RefusedRenames refusedRenames,
+    CopyDetector copies,
+    ReadVersions readVersions) {
   Attributes createDirectory(Node parent, String name, int mode) throws IOException {
     resolver.mutateAtPath(
         parent,
         (conditional, path) -> conditional.createDirectory(NodeTable.joinPath(path, name), mode));
     return resolver.lookUpEntry(parent, name);
+  }
+
+  /** Must precede a creation or an open for writing, which may start the copy of a move. */
+  void recordWrite(int threadId, boolean directory) throws IOException {
+    Node source = copies.findSource(threadId, directory);
+    try {
+      if (source != null && !refusedRenames.coversPath(threadId, nodes.getPath(source))) {
+        refusedRenames.recordRefusal(threadId, resolver.runAtPath(source, status -> status));
+      }
+    } catch (ErrnoException e) {
+      // The source has left the path that the thread would delete.
+    }
+    copies.clearFailure(threadId);
   }
 
   /** Must precede the open of a file, which may be the source of a copy. */
@@ -36,31 +51,64 @@ record NamespaceOperations(
   }
 
   /**
-   * Deleting an open file fences its writer, except after a {@linkplain RefusedRenames refusal}.
+   * Deleting an open file fences its writer, except after a {@linkplain RefusedRenames refusal}. A
+   * file that the thread has read goes to the trash if it may have bytes that the thread lacks.
    */
   void deleteEntry(int threadId, Node parent, String name, boolean directory) throws IOException {
+    copies.clearFailure(threadId);
+    Node.Location location = new Node.Location(parent, name);
+    ReadVersions.Version version = directory ? null : readVersions.findVersion(threadId, location);
+    if (version != null) {
+      awaitClosingWriter(version.fileId());
+    }
     resolver.mutateAtPath(
         parent,
         (conditional, parentPath) -> {
           String path = NodeTable.joinPath(parentPath, name);
           Precondition copied = directory ? null : refusedRenames.takeCondition(threadId, path);
-          try {
-            conditional
-                .withPreconditions(
-                    copied != null ? copied : new Precondition(path).withDirectory(directory))
-                .delete(path);
-          } catch (ChainFsException e) {
-            // After ESTALE, the kernel would repeat the call.
-            boolean changed =
-                e.getCode() == ErrorCode.LEASE_HELD || e.getCode() == ErrorCode.PRECONDITION_FAILED;
-            throw copied != null && changed ? refusedRenames.refuseDeletion(threadId, path) : e;
+          ChainFsClient typed =
+              conditional.withPreconditions(new Precondition(path).withDirectory(directory));
+          if (copied != null) {
+            if (!deleteUnchangedFile(conditional, copied)) {
+              // After ESTALE, the kernel would repeat the call.
+              throw refusedRenames.refuseDeletion(threadId, path);
+            }
+          } else if (version == null) {
+            typed.delete(path);
+          } else if (!deleteUnchangedFile(conditional, version.createPrecondition(path))) {
+            typed.getTrash().delete(path, /* recursive= */ false);
           }
           refusedRenames.endRename(threadId, path);
         });
+    readVersions.removeVersion(threadId, location);
+  }
+
+  /** A lease ends only after its program's {@code close} has returned. */
+  private void awaitClosingWriter(long fileId) {
+    Node node = nodes.findNode(fileId);
+    LeasedWriter writer = node == null ? null : node.writer;
+    if (writer != null && writer.released.isDone()) {
+      writer.finished.exceptionally(error -> null).join();
+    }
+  }
+
+  /** Returns false if the file has a writer, or does not meet {@code unchanged}. */
+  private static boolean deleteUnchangedFile(ChainFsClient conditional, Precondition unchanged)
+      throws IOException {
+    try {
+      conditional.withPreconditions(unchanged).delete(unchanged.path());
+      return true;
+    } catch (ChainFsException e) {
+      if (e.getCode() == ErrorCode.LEASE_HELD || e.getCode() == ErrorCode.PRECONDITION_FAILED) {
+        return false;
+      }
+      throw e;
+    }
   }
 
   void renameEntry(int threadId, Node.Location source, Node.Location destination, boolean overwrite)
       throws IOException {
+    copies.clearFailure(threadId);
     Node node = acquireNode(source);
     // A writer that is ending may be about to use the old path.
     node.lock.lock();

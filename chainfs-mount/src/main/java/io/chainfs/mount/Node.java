@@ -24,6 +24,9 @@ final class Node {
   /** Null for the root. */
   volatile @Nullable Location location;
 
+  /** The parent of a directory's dentry in the kernel, or null if that is unknown. */
+  volatile @Nullable Node kernelParent;
+
   /** The most recent attributes in the cluster, for a file that has lost its path. */
   volatile Attributes attributes;
 

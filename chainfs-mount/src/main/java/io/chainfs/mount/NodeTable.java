@@ -46,6 +46,9 @@ final class NodeTable {
   /** Adds a reference to the node of an entry. */
   synchronized Node registerEntry(Node.Location location, Attributes attributes) {
     Node node = nodesById.computeIfAbsent(attributes.inodeNumber(), id -> new Node(id, attributes));
+    if (node.location == null) {
+      node.kernelParent = location.parent();
+    }
     node.location = location;
     node.updateAttributes(attributes);
     node.referenceCount++;

@@ -154,6 +154,7 @@ final class PathResolver {
                     NodeTable.joinPath(paths.get(1), destination.name()),
                     overwrite);
             node.location = destination;
+            node.kernelParent = destination.parent();
             return destination;
           } finally {
             pendingRenames.remove(node);

@@ -11,9 +11,9 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The renames that the cluster has refused because of snapshots. Python's {@code shutil.move}
- * copies and deletes after any error, so that thread may delete only the content that it has
- * copied. Thread-safe. See journal/snapshots.md.
+ * The renames that snapshots forbid, or that a {@linkplain CopyDetector copy} has replaced.
+ * Python's {@code shutil.move} copies and deletes after any error, so that thread may delete only
+ * the content that it has copied. Thread-safe. See journal/snapshots.md.
  */
 final class RefusedRenames {
   /** The end of a thread is not reported, so further refusals evict the oldest. */

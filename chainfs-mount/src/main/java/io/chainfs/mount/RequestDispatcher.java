@@ -32,6 +32,15 @@ final class RequestDispatcher implements FuseConnection.Handler {
   private static final Set<Errno> LOGGED_ERRNOS =
       EnumSet.of(Errno.EIO, Errno.ESTALE, Errno.EBUSY, Errno.EOPNOTSUPP, Errno.EINVAL);
 
+  /** A rename on a local file system fails with these too, and programs then clean up or merge. */
+  private static final Set<Errno> ORDINARY_ERRNOS =
+      EnumSet.of(Errno.ENOENT, Errno.EEXIST, Errno.ENOTEMPTY);
+
+  private static final Set<Opcode> RENAME_OPCODES =
+      EnumSet.of(Opcode.LOOKUP, Opcode.RENAME, Opcode.RENAME2);
+
+  private static final int O_ACCMODE = 03;
+  private static final int O_RDONLY = 0;
   private static final int O_TRUNC = 01000;
   private static final int O_APPEND = 02000;
 
@@ -51,10 +60,11 @@ final class RequestDispatcher implements FuseConnection.Handler {
   private final FuseConnection connection;
   private final ChainFsClient client;
   private final NodeTable nodes;
-  private final PathResolver resolver;
   private final NamespaceOperations namespace;
   private final OpenFiles files;
   private final KernelCache kernelCache;
+  private final CopyDetector copies = new CopyDetector();
+  private final ReadVersions readVersions = new ReadVersions();
 
   RequestDispatcher(
       FuseConnection connection,
@@ -66,8 +76,9 @@ final class RequestDispatcher implements FuseConnection.Handler {
     this.connection = connection;
     this.client = client;
     this.nodes = nodes;
-    this.resolver = resolver;
-    namespace = new NamespaceOperations(client, nodes, resolver, leases, new RefusedRenames());
+    namespace =
+        new NamespaceOperations(
+            client, nodes, resolver, leases, new RefusedRenames(), copies, readVersions);
     files = new OpenFiles(client, nodes, resolver, leases);
     this.kernelCache = kernelCache;
   }
@@ -101,11 +112,13 @@ final class RequestDispatcher implements FuseConnection.Handler {
         worker.prepareToBlock();
         files.releaseFile(body.getLong(0));
       }
-      case OPENDIR ->
-          connection.sendReply(
-              request,
-              Replies.encodeOpen(
-                  files.openDirectory(nodes.getNode(request.nodeId())), /* writable= */ false));
+      case OPENDIR -> {
+        Node node = nodes.getNode(request.nodeId());
+        copies.recordRequest(request.threadId(), node);
+        copies.recordRead(request.threadId(), node);
+        connection.sendReply(
+            request, Replies.encodeOpen(files.openDirectory(node), /* writable= */ false));
+      }
       case RELEASEDIR -> {
         files.releaseDirectory(body.getLong(0));
         connection.sendReply(request, Replies.encodeEmpty());
@@ -132,15 +145,21 @@ final class RequestDispatcher implements FuseConnection.Handler {
 
   private ByteBuffer runNodeOperation(Request request, Node node) throws IOException {
     ByteBuffer body = request.body();
+    copies.recordRequest(request.threadId(), node);
     return switch (request.opcode()) {
-      case LOOKUP -> Replies.encodeEntry(kernelCache.lookUpEntry(node, request.readName(0)));
+      case LOOKUP -> {
+        Attributes entry = kernelCache.lookUpEntry(node, request.readName(0));
+        if (entry.directory()) {
+          copies.recordDirectoryLookup(
+              request.threadId(), nodes.getNode(entry.inodeNumber()), node);
+        }
+        yield Replies.encodeEntry(entry);
+      }
       case GETATTR -> {
         // With direct I/O, only lseek names a handle.
         boolean hasHandle = (body.getInt(0) & FUSE_GETATTR_FH) != 0 && !node.attributes.directory();
         LeasedWriter writer = hasHandle ? files.getFile(body.getLong(8)).writer() : null;
-        long startNanos = System.nanoTime();
-        Attributes attributes =
-            kernelCache.publishLength(node, readAttributes(node, writer), startNanos);
+        Attributes attributes = kernelCache.readAttributes(node, writer);
         if (hasHandle) {
           kernelCache.refreshLength(node);
         }
@@ -159,22 +178,36 @@ final class RequestDispatcher implements FuseConnection.Handler {
       }
       case ACCESS -> checkAccess(node.attributes, body.getInt(0));
       case OPEN -> {
+        if ((body.getInt(0) & O_ACCMODE) == O_RDONLY) {
+          copies.recordRead(request.threadId(), node);
+        } else {
+          namespace.recordWrite(request.threadId(), /* directory= */ false);
+        }
         namespace.recordOpen(request.threadId(), node);
         OpenFile file = files.openFile(node, body.getInt(0));
+        if (file.writer() == null) {
+          readVersions.recordVersion(request.threadId(), node, file.reader().getVersion());
+        } else {
+          readVersions.removeVersion(request.threadId(), node.location);
+        }
         if ((body.getInt(0) & O_TRUNC) != 0) {
           node.kernelLength.recordTruncation();
         }
         yield Replies.encodeOpen(file.handleId(), file.writer() != null);
       }
       case CREATE -> {
+        namespace.recordWrite(request.threadId(), /* directory= */ false);
         OpenFile file =
             files.createFile(
                 node, request.readName(16), body.getInt(0), body.getInt(4) & MODE_MASK);
+        readVersions.removeVersion(request.threadId(), file.node().location);
         yield Replies.encodeCreate(file.node().attributes, file.handleId(), file.writer() != null);
       }
-      case MKDIR ->
-          Replies.encodeEntry(
-              namespace.createDirectory(node, request.readName(8), body.getInt(0) & MODE_MASK));
+      case MKDIR -> {
+        namespace.recordWrite(request.threadId(), /* directory= */ true);
+        yield Replies.encodeEntry(
+            namespace.createDirectory(node, request.readName(8), body.getInt(0) & MODE_MASK));
+      }
       case UNLINK, RMDIR -> {
         namespace.deleteEntry(
             request.threadId(), node, request.readName(0), request.opcode() == Opcode.RMDIR);
@@ -228,15 +261,6 @@ final class RequestDispatcher implements FuseConnection.Handler {
     worker.sendData(request, target.position());
   }
 
-  private Attributes readAttributes(Node node, @Nullable LeasedWriter writer) throws IOException {
-    // A log's lseek to its end must not wait for the metadata service, since its flush does not.
-    if (writer != null && !writer.hasFailed()) {
-      // The stored length may precede the truncation of the open.
-      return writer.addLocalChanges(node.attributes.withLength(0), /* leased= */ true);
-    }
-    return resolver.readAttributes(node);
-  }
-
   /** The cluster checks reads and writes when they happen, but knows nothing of execution. */
   private static ByteBuffer checkAccess(Attributes attributes, int access) throws ErrnoException {
     if ((access & X_OK) != 0 && !attributes.directory() && (attributes.mode() & 0111) == 0) {
@@ -255,6 +279,7 @@ final class RequestDispatcher implements FuseConnection.Handler {
     Node.Location destination =
         new Node.Location(newParent, request.readName(request.body().position()));
     namespace.renameEntry(request.threadId(), source, destination, /* overwrite= */ flags == 0);
+    readVersions.removeVersion(request.threadId(), destination);
     return Replies.encodeEmpty();
   }
 
@@ -282,6 +307,9 @@ final class RequestDispatcher implements FuseConnection.Handler {
 
   private void sendError(Request request, IOException error) {
     Errno errno = Errnos.convertError(request.opcode(), error);
+    if (RENAME_OPCODES.contains(request.opcode()) && !ORDINARY_ERRNOS.contains(errno)) {
+      copies.recordFailure(request.threadId());
+    }
     connection.sendError(request, errno);
     if (LOGGED_ERRNOS.contains(errno)) {
       LOGGER.warn(

@@ -67,6 +67,28 @@ class KernelLengthTest {
     assertThat(kernelLength.findUnrefreshedVersion()).isEmpty();
   }
 
+  @Test
+  void lengthOfAFencedWriterDoesNotAnswerAConcurrentRead() {
+    long readNanos = getDistinctNanos();
+    assertThat(publishLocalLength(4)).isTrue();
+    assertThat(publishLength(20, readNanos)).hasValue(20);
+    assertThat(publishLocalLength(4)).isFalse();
+    assertThat(kernelLength.getPublishedLength()).isEqualTo(20);
+  }
+
+  @Test
+  void delayedReadIsRepeatedAfterAWriterHasRaisedTheLength() {
+    long delayedNanos = getDistinctNanos();
+    publishLength(4, getDistinctNanos());
+    assertThat(publishLocalLength(10)).isTrue();
+    assertThat(raisedLengths).containsExactly(10L);
+    assertThat(publishLength(4, delayedNanos)).isEmpty();
+  }
+
+  private boolean publishLocalLength(long length) {
+    return kernelLength.publishLocalLength(length, getDistinctNanos(), raisedLengths::add);
+  }
+
   private OptionalLong publishLength(long length, long startNanos) {
     return kernelLength.publishLength(length, startNanos, raisedLengths::add);
   }
