@@ -120,7 +120,7 @@ Single runs, on versions before those changes.
 | Lease recovery of 1, 200, 2,000 files | VM | 38 ms, 296 ms, 3.7 s |
 | Rolling restart of all nodes | VM | 414 ms, 239 ms, no error |
 
-`docs/images/fault-latency.svg` shows the last version on the host. The highest latencies were 212 and 336 ms
+The README's plot, until 0.5.0, showed the last version on the host. The highest latencies were 212 and 336 ms
 after the kills and 725 ms after the freeze, and 651 ms for followers. Latency settled 2.9 s after the
 slow node began, although its chains had moved after 1.5 s, and 4.8 s after the periodic pauses began.
 

@@ -82,7 +82,7 @@ The pacer's gain, in three alternating scaled runs without faults on a busy host
 
 So the least rate still costs more than 5% there. It is 3.5 MB/s of a slack of 15, against 6 of 60 at full size.
 
-**At full size the regression remains.** 0d09849e made 34,000, 15,000 and 69,000 flushes/s, and 0.4.0 made 49,000, 85,000 and 72,000 ([figures](../docs/performance.md#failures)).
+**At full size the regression remains.** 0d09849e made 34,000, 15,000 and 69,000 flushes/s, and 0.4.0 made 49,000, 85,000 and 72,000 ([figures](release-figures-0.5.0.md#failures)).
 Standbys wrote under 3 MB/s while the disk was slow, but it then gave only 360 to 413 MB/s, so the backlog grew without them. It was slow for 12, 15 and 9 s of the 18, against 6, 6 and 9 s for 0.4.0.
 Three earlier runs with the pacer, on another machine and without 0.4.0, made 74,000, 88,000 and 56,000.
 
