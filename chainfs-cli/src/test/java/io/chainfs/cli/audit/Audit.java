@@ -33,6 +33,7 @@ import java.util.stream.Stream;
  *   <li>audit.max.batch.records: makes late writers skip records.
  *   <li>audit.retained.bytes, audit.stream.bytes: the size of the kept logs and of the streamed
  *       file.
+ *   <li>audit.stop.file: a file whose creation ends the load before SECONDS.
  *   <li>audit.tls.directory: an administrator's identity.
  *   <li>audit.gateways: the host:port of each gateway.
  * </ul>

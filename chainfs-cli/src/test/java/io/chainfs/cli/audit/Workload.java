@@ -6,6 +6,8 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.chainfs.client.ChainFsClient;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -15,6 +17,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicLong;
@@ -38,6 +41,9 @@ final class Workload {
 
   /** The host:port of each gateway, separated by commas. */
   private static final String GATEWAYS = System.getProperty("audit.gateways", "");
+
+  /** The load ends before its duration when this file appears. */
+  private static final String STOP_FILE = System.getProperty("audit.stop.file", "");
 
   private final Recorder recorder;
   private final String uri;
@@ -81,7 +87,8 @@ final class Workload {
 
     endNanos = recorder.getTimeNanos() + duration.toNanos();
     System.out.println("The load has started");
-    runConcurrently(
+    Future<?> load =
+        runConcurrently(
             actors.stream()
                 .map(
                     actor ->
@@ -89,8 +96,14 @@ final class Workload {
                           while (isRunning()) {
                             actor.run();
                           }
-                        }))
-        .get(duration.toNanos() + COMPLETION_TIMEOUT_NANOS, NANOSECONDS);
+                        }));
+    while (isRunning() && !load.isDone()) {
+      if (!STOP_FILE.isEmpty() && Files.exists(Path.of(STOP_FILE))) {
+        endNanos = recorder.getTimeNanos();
+      }
+      MILLISECONDS.sleep(100);
+    }
+    load.get(endNanos + COMPLETION_TIMEOUT_NANOS - recorder.getTimeNanos(), NANOSECONDS);
 
     permanentFiles.addAll(retainedFiles);
     long repairDeadlineNanos = recorder.getTimeNanos() + COMPLETION_TIMEOUT_NANOS;
