@@ -39,6 +39,7 @@ final class NodeStateRecorder implements VolumeSet.Registry {
   private NodeState state;
   private NodeState durableState;
   private long journalId;
+  private boolean directoriesAccepted;
 
   NodeStateRecorder(
       EventLoop loop, SegmentedLog log, long storageId, VolumeSet volumes, NodeState state) {
@@ -125,8 +126,17 @@ final class NodeStateRecorder implements VolumeSet.Registry {
     return log.sync().thenRun(() -> durableState = newState);
   }
 
+  void recordAcceptance() {
+    directoriesAccepted = true;
+  }
+
+  @Override
+  public boolean areDirectoriesAccepted() {
+    return directoriesAccepted;
+  }
+
   void onCheckpointWritten() {
-    if (primary) {
+    if (primary && directoriesAccepted) {
       volumes.refreshMarkers();
     }
   }

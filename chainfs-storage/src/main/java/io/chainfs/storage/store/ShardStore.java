@@ -287,6 +287,7 @@ final class ShardStore implements ReplicaStore, SegmentedLog.Listener, StoredRep
   @Override
   public void acceptDirectories() {
     if (stopCause == null && directoriesAccepted.complete(null)) {
+      nodeState.recordAcceptance();
       unavailableReplicas.setVerificationEnabled(true);
     }
   }
@@ -479,14 +480,7 @@ final class ShardStore implements ReplicaStore, SegmentedLog.Listener, StoredRep
     compactor.onLogProgress();
     signal.checkBudgets();
     if (checkpointer.isDue()) {
-      checkpointer.writeCheckpoint().thenRun(this::onCheckpointWritten);
-    }
-  }
-
-  /** A new marker in an unaccepted copy would make the real directory look rolled back. */
-  private void onCheckpointWritten() {
-    if (directoriesAccepted.isDone()) {
-      nodeState.onCheckpointWritten();
+      checkpointer.writeCheckpoint().thenRun(nodeState::onCheckpointWritten);
     }
   }
 

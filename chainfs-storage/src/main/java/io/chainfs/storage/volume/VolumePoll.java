@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param minSequence that of the volume's last marker, so that no older copy returns
  * @param accepted the empty directory that an operator has accepted in its place
- * @param nextMarker the node's current state
+ * @param nextMarker the node's current state, or before its acceptance the volume's last marker
  */
 record VolumePoll(
     Disk disk,

@@ -35,6 +35,9 @@ public final class VolumeSet {
 
     void recordMarker(VolumeMarker marker);
 
+    /** Until then, a new marker in a copy would make the real directory look rolled back. */
+    boolean areDirectoriesAccepted();
+
     void recordRemoval(long volumeId);
   }
 
@@ -304,13 +307,12 @@ public final class VolumeSet {
         return;
       }
       NodeDirectory accepted = proposalAccepted ? proposal : null;
+      VolumeMarker nextMarker =
+          accepted != null || registry.areDirectoriesAccepted()
+              ? registry.createMarker(identity.getId())
+              : marker;
       VolumePoll poll =
-          new VolumePoll(
-              volume.getDisk(),
-              identity,
-              marker.sequence(),
-              accepted,
-              registry.createMarker(identity.getId()));
+          new VolumePoll(volume.getDisk(), identity, marker.sequence(), accepted, nextMarker);
       volume
           .getDisk()
           .call(loop, Disk.Queue.WRITE, poll::run)

@@ -134,6 +134,29 @@ class UnregisteredStoreTest {
   }
 
   @Test
+  void returnOfAFailedCopyDoesNotOutdateTheRealDataDirectory() throws ChainFsException {
+    fixture.createReplica(1, REPLICA_BYTES, true);
+    fixture.losePower();
+    SimulatedDisk.Snapshot mounted = dataDisk.takeSnapshot();
+
+    runWithoutLeader();
+    dataDisk.setUnmounted(true);
+    fixture.collectLoad();
+    fixture.simulation.runFor(Duration.ofSeconds(30));
+    assertThat(fixture.collectLoad().getFailedDiskCount()).isOne();
+    dataDisk.setUnmounted(false);
+    fixture.simulation.runFor(Duration.ofSeconds(30));
+    assertThat(fixture.collectLoad().getFailedDiskCount()).isZero();
+    fixture.simulation.await(fixture.store.recordWitnessedLogIndex(1, 1));
+    fixture.closeStore();
+    dataDisk.rollBack(mounted);
+    runWithoutLeader();
+
+    assertThat(fixture.store.getDirectories().isChanged()).isFalse();
+    assertThat(fixture.getReplica(1).isAvailable()).isTrue();
+  }
+
+  @Test
   void fileThatTheJournalDoesNotListStaysUntilTheRegistration() {
     fixture.losePower();
     String fileName = ReplicaFileName.createOpen(1, 1, 1).toString();
