@@ -214,6 +214,7 @@ One file for each design decision, and one in [bugs](bugs) for each class of bug
 - [A node without its journal accepted the marker in a mount point](bugs/lost-journal-accepts-mount-point.md)
 - [A low repair rate ended repair](bugs/low-repair-rate-never-finishes.md)
 - [A passing disk error made members discard their IDs](bugs/member-discards-id.md)
+- [A running member never learned of its removal](bugs/member-misses-its-removal.md)
 - [A change of members left the group without a leader](bugs/membership-change-ends-group.md)
 - [Two concurrent `mkdir` commands both succeeded](bugs/mkdir-succeeds-twice.md)
 - [Running nodes and gateways lost the metadata service after `replace-member`](bugs/moved-members-are-missed.md)

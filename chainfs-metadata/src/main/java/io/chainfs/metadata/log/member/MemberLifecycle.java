@@ -166,6 +166,8 @@ final class MemberLifecycle {
       NodeMaintenance maintenance = new NodeMaintenance(context, node);
       log.setNode(node);
       peerStateSource = () -> describeNode(node, maintenance.getWitnessAddresses());
+      // A leader can remove the member between the opening of the gate and the first poll.
+      boolean startedAsVoter = isEstablishedVoter(describeConfiguration(node).build());
       if (joining) {
         node.getGate().open(VoteFloor.NONE);
       } else {
@@ -176,7 +178,7 @@ final class MemberLifecycle {
           return rejoinReason;
         }
       }
-      return serve(node, maintenance);
+      return serve(node, maintenance, startedAsVoter);
     } catch (IOException e) {
       IOException cause = requireNonNullElse(directory.getStore().getFailure(), e);
       knownVoters = node.getVoters();
@@ -209,6 +211,11 @@ final class MemberLifecycle {
 
   private static boolean hasMajorityWithout(PeerState state, MemberIdentity identity) {
     return GroupPeers.hasMajority(state, id -> !id.equals(identity.memberId()));
+  }
+
+  private static boolean isEstablishedVoter(PeerState own) {
+    return GroupPeers.containsId(own.getVotersList(), own.getMemberId())
+        && !own.getJoiningIdsList().contains(own.getMemberId());
   }
 
   /** Opens the node's gate, or returns the reason why the member needs a new ID. */
@@ -270,10 +277,12 @@ final class MemberLifecycle {
     return true;
   }
 
-  private @Nullable String serve(RaftNode node, NodeMaintenance maintenance)
+  private @Nullable String serve(RaftNode node, NodeMaintenance maintenance, boolean startedAsVoter)
       throws IOException, InterruptedException {
     ElectionStarter elections =
         new ElectionStarter(context.peerClient(), node, () -> describeNode(node, List.of()));
+    RemovalMonitor removalMonitor =
+        new RemovalMonitor(context, node, () -> describeNode(node, List.of()));
     while (waitForNextPoll()) {
       synchronized (node) {
         throwStoreFailure();
@@ -288,15 +297,7 @@ final class MemberLifecycle {
 
           node.restartServer(() -> {});
         }
-        // The change that removes a member may still fail, so only its peers know the outcome.
-        // Another change may add it again while they are asked.
-        if (promoted
-            && !node.isInNewestConfiguration()
-            && RestartVerifier.isRemoved(
-                context.peerClient(),
-                describeNode(node, List.of()),
-                context.getPeerAddresses(node.getVoters()))
-            && !node.isInNewestConfiguration()) {
+        if ((promoted || startedAsVoter) && detectRemoval(node, removalMonitor)) {
           knownVoters = node.getVoters();
           return "it was removed from the group";
         }
@@ -322,6 +323,19 @@ final class MemberLifecycle {
       directory.getCopyMarker().store();
     }
     return null;
+  }
+
+  private boolean detectRemoval(RaftNode node, RemovalMonitor removalMonitor) throws IOException {
+    if (node.isInNewestConfiguration()) {
+      return removalMonitor.pollRemoval();
+    }
+    // The change that removes a member may still fail, so only its peers know the outcome.
+    // Another change may add it again while they are asked.
+    return RestartVerifier.isRemoved(
+            context.peerClient(),
+            describeNode(node, List.of()),
+            context.getPeerAddresses(node.getVoters()))
+        && !node.isInNewestConfiguration();
   }
 
   private void announceMember(RaftNode node) {

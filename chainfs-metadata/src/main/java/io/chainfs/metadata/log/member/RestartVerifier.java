@@ -150,11 +150,26 @@ final class RestartVerifier {
 
   private static void checkFoundingIndex(PeerState peer, PeerState own, long storedIndex)
       throws IOException {
-    if (peer.getFoundingIndex() > Math.max(own.getFoundingIndex(), storedIndex)) {
+    if (isRestoredAfter(peer, own, storedIndex)) {
       throw new IOException(
           "metadata.directory predates the restore of the group at %s (foundingIndex=%d); move it aside, keep it as a source for --restore, and start the member on an empty one"
               .formatted(peer.getAddress(), peer.getFoundingIndex()));
     }
+  }
+
+  private static boolean isRestoredAfter(PeerState peer, PeerState own, long storedIndex) {
+    return peer.getFoundingIndex() > Math.max(own.getFoundingIndex(), storedIndex);
+  }
+
+  /**
+   * Returns whether {@code peer} has committed a later configuration without this member. Ignores
+   * another cluster or a trial restore at a member's address, which must not disturb a failover.
+   */
+  static boolean provesMissedRemoval(PeerState peer, PeerState own) {
+    return peer.getConfigurationIndex() > own.getConfigurationIndex()
+        && hasRemoved(peer, own)
+        && !GroupPeers.isForeign(peer, own.getClusterId(), own.getClusterUuid())
+        && !isRestoredAfter(peer, own, own.getLastIndex());
   }
 
   static boolean isRemoved(PeerClient client, PeerState own, Set<String> peerAddresses)

@@ -1,8 +1,10 @@
 package io.chainfs.metadata.log.member;
 
 import static io.chainfs.metadata.log.member.TestGroup.awaitCondition;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import io.chainfs.metadata.log.peer.RaftMethods;
+import io.chainfs.metadata.log.ratis.RaftNode;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.time.Duration;
@@ -10,6 +12,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
@@ -97,6 +100,35 @@ class InterruptedChangeTest extends GroupTestBase {
     members.get(1).crash();
 
     startAndCommit(members.subList(0, 1));
+  }
+
+  /** A leader that is elected in the joint configuration also sends the new one to C. */
+  @Test
+  void memberThatIsRemovedBeforeItsFirstPollTakesANewId() throws IOException {
+    List<TestMember> members = crashDuringChange("ABC", "AB", "100");
+    TestMember removed = members.get(2);
+    removed.start();
+    RaftNode node = awaitCondition().until(removed::getNode, Objects::nonNull);
+    String oldId = node.getIdentity().memberId();
+
+    // The monitor blocks the polls of MemberLifecycle, but not the witness check or appends.
+    synchronized (node) {
+      members.get(0).start();
+      awaitCondition().until(node::isVoting);
+      members.get(1).start();
+      awaitCondition()
+          .until(
+              () -> {
+                TestMember leader = group.awaitLeader();
+                leader.replaceMember(removed.getAddress(), "");
+                return leader.getStatus().getMemberAddressesCount() == 2;
+              });
+      awaitCondition().until(() -> !node.isConfiguredAsVoter() || !node.hasKnownLeader());
+    }
+
+    awaitCondition()
+        .failFast(removed::hasFailed)
+        .untilAsserted(() -> assertThat(removed.getStatus().getMemberId()).isNotIn("", oldId));
   }
 
   /** A moves C to D. B elects A, but receives no entry, and so can still elect itself with C. */

@@ -140,4 +140,27 @@ class MembershipChangeTest extends GroupTestBase {
     replaceMember("", member.getAddress());
     group.awaitConvergence();
   }
+
+  /** The other two voters commit the joint configuration, and Ratis then stops replicating. */
+  @Test
+  void memberThatMissedItsRemovalTakesANewIdAndCanBeAddedAgain() throws IOException {
+    group.start(3);
+    TestMember member = group.getOthers(group.awaitLeader()).get(0);
+    String oldId = member.getStatus().getMemberId();
+    member.setInterceptor(
+        (methodId, delivery) -> {
+          if (methodId != RaftMethods.APPEND_ENTRIES.id()) {
+            delivery.run();
+          }
+        });
+
+    replaceMember(member.getAddress(), "");
+    member.setInterceptor((methodId, delivery) -> delivery.run());
+
+    awaitCondition()
+        .failFast(member::hasFailed)
+        .untilAsserted(() -> assertThat(member.getStatus().getMemberId()).isNotIn("", oldId));
+    replaceMember("", member.getAddress());
+    group.awaitConvergence();
+  }
 }
