@@ -58,3 +58,9 @@ cannot be composed across different block boundaries. Someone who can write the 
 
 Only the destination's root was checked for another history. The same tester restored the source and synced the parent of the mirrored directory, which moved the only copies to the trash without a confirmation.
 The first sync into an existing directory now checks all directories below it before it changes anything (`restoreOfTheSourceChangesNothingUntilConfirmed`).
+
+## Outdated S3 headers after a rollback
+
+A model tester rolled a source back to a snapshot with equal bytes and other S3 headers. Its mirror kept the old headers, also with `--checksum`. Sync assumed that headers change only with the file ID, but its own rollback sets them in place.
+Listings omit headers, so sync now opens an original whose attributes differ, and `--checksum` compares the headers of both sides (`copiesHeadersThatChangeWithoutTheContent` failed before).
+A change of headers that keeps the bytes, the file ID and both times needs `--checksum`. Hashing the original's tag into the copy's would notice it, but every failback would then read all data again.

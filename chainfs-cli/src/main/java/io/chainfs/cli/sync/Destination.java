@@ -74,7 +74,7 @@ final class Destination {
     } catch (LeaseLostException e) {
       throw new ChainFsException(
           ErrorCode.LEASE_HELD,
-          "the destination's %s is held by another writer or by a lease recovery"
+          "the destination's %s is held by another writer or by a lease recovery; if that writer has crashed, run 'chainfs recover-lease' for the path in the destination"
               .formatted(copy.path()),
           e);
     }

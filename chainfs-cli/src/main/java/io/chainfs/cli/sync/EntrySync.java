@@ -86,7 +86,11 @@ final class EntrySync {
   private final RemotePath sourcePath;
   private final RemotePath copyPath;
 
-  /** Known once the source is open. S3 changes them only by replacing the file. */
+  /**
+   * Known once the source is open, because listings omit them. S3 changes them by replacing the
+   * file. A sync into the source, such as a rollback, changes them together with the modification
+   * time.
+   */
   private @Nullable Map<String, String> objectHeaders;
 
   EntrySync(Context context, Job job) {
@@ -211,6 +215,9 @@ final class EntrySync {
   private void syncFile(FileStatus original, @Nullable FileStatus oldCopy) throws IOException {
     FileStatus copy = oldCopy;
     if (copy != null && hasEqualContent(original, copy)) {
+      if (!hasEqualAttributes(original, copy)) {
+        objectHeaders = readHeaders(sourcePath, original);
+      }
       syncAttributes(original, copy, copy.originTag(), true);
       return;
     }
@@ -424,9 +431,24 @@ final class EntrySync {
             || (original.owner().equals(copy.owner()) && original.group().equals(copy.group())));
   }
 
+  /** Only {@code --checksum} pays for opening a copy whose attributes are equal. */
+  private boolean hasOutdatedHeaders(FileStatus copy) throws IOException {
+    return options.checksum
+        && objectHeaders != null
+        && !copy.open()
+        && !objectHeaders.equals(readHeaders(copyPath, copy));
+  }
+
+  private static Map<String, String> readHeaders(RemotePath path, FileStatus status)
+      throws IOException {
+    try (ChainFsInputStream input = FileCopy.openVersion(path.client(), status)) {
+      return ChainFsObjects.getHeaders(input);
+    }
+  }
+
   private void syncAttributes(FileStatus original, FileStatus copy, long tag, boolean reportChange)
       throws IOException {
-    boolean equal = hasEqualAttributes(original, copy);
+    boolean equal = hasEqualAttributes(original, copy) && !hasOutdatedHeaders(copy);
     if (equal && copy.originTag() == tag) {
       return;
     }

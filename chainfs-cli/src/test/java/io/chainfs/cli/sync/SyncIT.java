@@ -9,8 +9,11 @@ import io.chainfs.cli.certs.CertificateRequest;
 import io.chainfs.cli.testing.ClusterFixture;
 import io.chainfs.cli.testing.CommandRunner.Execution;
 import io.chainfs.cli.testing.CommandRunner.Result;
+import io.chainfs.client.ChainFsInputStream;
+import io.chainfs.client.ChainFsObjects;
 import io.chainfs.client.ChainFsOutputStream;
 import io.chainfs.client.CreateOptions;
+import io.chainfs.client.FileAttributes;
 import io.chainfs.client.FileStatus;
 import io.chainfs.protocol.Role;
 import java.io.IOException;
@@ -223,13 +226,46 @@ class SyncIT extends SyncTestBase {
   }
 
   @Test
+  void copiesHeadersThatChangeWithoutTheContent() throws IOException {
+    String path = root + "/object";
+    Map<String, String> firstHeaders = Map.of("content-type", "application/json");
+    writeFile(source, "object", "1");
+    setHeaders(path, firstHeaders, Instant.ofEpochSecond(1000));
+    runner.expectSuccess("snapshot", "create", sourceUri, "first");
+    writeFile(source, "object", "1");
+    setHeaders(path, Map.of("content-type", "text/plain"), Instant.ofEpochSecond(2000));
+    runSync();
+
+    runner.expectSuccess("sync", "--snapshot=first", sourceUri, sourceUri);
+    runSync();
+    assertThat(readMirrorHeaders(path)).as("after a rollback").isEqualTo(firstHeaders);
+
+    setHeaders(path, Map.of(), Instant.ofEpochSecond(1000));
+    assertThat(runner.expectSuccess(createArguments("--verbose", "--checksum")))
+        .contains("attributes " + path);
+    assertThat(readMirrorHeaders(path)).as("with an equal modification time").isEmpty();
+  }
+
+  private void setHeaders(String path, Map<String, String> headers, Instant modificationTime)
+      throws IOException {
+    source.setAttributes(
+        path, new FileAttributes(null, null, null, modificationTime, null, null, headers));
+  }
+
+  private Map<String, String> readMirrorHeaders(String path) throws IOException {
+    try (ChainFsInputStream input = mirror.open(path)) {
+      return ChainFsObjects.getHeaders(input);
+    }
+  }
+
+  @Test
   void neverFencesAnApplicationInTheDestination() throws IOException {
     writeFile(source, "log", "source");
     try (ChainFsOutputStream application = mirror.create(root + "/log")) {
       flushText(application, "mirror");
       Result result = runner.runCommand(createArguments());
       assertThat(result.exitCode()).isEqualTo(1);
-      assertThat(result.errorOutput()).contains("another writer");
+      assertThat(result.errorOutput()).contains("another writer", "chainfs recover-lease");
       flushText(application, " continues");
     }
     assertThat(readFile(mirror, "log")).isEqualTo("mirror continues");
