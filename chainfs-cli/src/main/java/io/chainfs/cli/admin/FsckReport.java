@@ -31,9 +31,10 @@ final class FsckReport {
       int absentReplicaCount,
       int unverifiedReplicaCount,
       int misplacedReplicaCount,
-      List<BadReplica> badReplicas) {
+      List<BadReplica> badReplicas,
+      String undecidedLengthReason) {
     String formatLine() {
-      return "%s: block %d (ID %d) is %s: %d live, %d corrupt, %d absent and %d unverified replicas%s%s"
+      return "%s: block %d (ID %d) is %s: %d live, %d corrupt, %d absent and %d unverified replicas%s%s%s"
           .formatted(
               trashId == 0 ? path : "%s (trash ID %d)".formatted(path, trashId),
               blockIndex,
@@ -51,7 +52,10 @@ final class FsckReport {
                       bad ->
                           "; replica %d on %s is %s"
                               .formatted(bad.replicaId(), bad.address(), bad.kind()))
-                  .collect(Collectors.joining()));
+                  .collect(Collectors.joining()),
+              undecidedLengthReason.isEmpty()
+                  ? ""
+                  : "; its length is undecided: " + undecidedLengthReason);
     }
   }
 
@@ -60,6 +64,7 @@ final class FsckReport {
   private final Set<Long> reportedBlockIds = new HashSet<>();
   private long fileCount;
   private long blockCount;
+  private long undecidedCount;
 
   FsckReport(IoConsumer<Problem> printer) {
     this.printer = printer;
@@ -84,6 +89,9 @@ final class FsckReport {
     }
     String kind = classifyProblem(problem);
     blockCountsByProblem.merge(kind, 1L, Long::sum);
+    if (!problem.getUndecidedLengthReason().isEmpty()) {
+      undecidedCount++;
+    }
     printer.accept(
         new Problem(
             file,
@@ -103,7 +111,8 @@ final class FsckReport {
                             bad.getReplicaId(),
                             bad.getAddress(),
                             bad.getAbsent() ? "absent" : CORRUPT))
-                .toList()));
+                .toList(),
+            problem.getUndecidedLengthReason()));
   }
 
   /** Prints the totals as text, and returns them as properties of the JSON object. */
@@ -129,6 +138,11 @@ final class FsckReport {
       output.printTextLine(
           "Unverified blocks may be missing. Repeat fsck after the inventory comparison.");
     }
+    if (undecidedCount > 0) {
+      output.printTextLine(
+          "%d of these blocks have an undecided length, so their open files are unreadable. Erase no disk of the nodes that they wait for."
+              .formatted(undecidedCount));
+    }
     return Map.of(
         "healthy",
         isHealthy(),
@@ -142,6 +156,8 @@ final class FsckReport {
         missingCount,
         "corrupt_block_count",
         corruptCount,
+        "undecided_block_count",
+        undecidedCount,
         "unverified_block_count",
         unverifiedCount,
         "under_replicated_block_count",

@@ -48,12 +48,27 @@ class DeclareLostIT {
       assertThatThrownBy(file::verifyContent)
           .hasMessageContainingAll(lostAddress, "admin declare-lost");
       CommandRunner runner = new CommandRunner(Map.of("CHAINFS_URI", CLUSTER.getUri().toString()));
+      assertThat(runner.runCommand("fsck").output())
+          .containsSubsequence(
+              "is under-replicated: 2 live",
+              "its length is undecided",
+              lostAddress,
+              "0 missing, 0 corrupt, 1 under-replicated, 0 unverified\n",
+              "1 of these blocks have an undecided length");
+      assertThat(countUndecidedBlocks(runner)).isOne();
       assertThat(runner.expectSuccess("admin", "declare-lost", lostAddress))
           .contains("Declared 1 ");
+      assertThat(countUndecidedBlocks(runner)).isZero();
       assertThat(file.verifyContent()).isEqualTo(700);
       client.recoverLease(file.getPath());
       file.awaitFullReplication();
     }
+  }
+
+  private static long countUndecidedBlocks(CommandRunner runner) throws IOException {
+    return CommandRunner.parseJson(runner.runCommand("fsck", "--json").output())
+        .get("undecided_block_count")
+        .asLong();
   }
 
   private static void deleteWitness(long storageId) throws IOException {

@@ -135,12 +135,12 @@ final class DefaultLeaderServices implements LeaderServices {
             runtime, registry, liveness, history, membership, waitingNodes, machines)
         .registerHandlers();
     new AcceptanceService(runtime, registry, waitingNodes).registerHandlers();
+    lengths = new LengthService(recoveryContext, recoveries);
     new AdminService(runtime, registry, liveness, nodeClient, reporter, restoreGate)
-        .registerHandlers(history);
+        .registerHandlers(history, lengths::findUndecidedReason);
     new QuarantineService(runtime, registry, nodeClient, reporter, settings).registerHandlers();
     leases.registerHandlers(history);
     recoveries.registerHandlers();
-    lengths = new LengthService(recoveryContext, recoveries);
     lengths.registerHandlers();
     replication.registerHandlers();
     standbys.start();

@@ -41,6 +41,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.function.LongFunction;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -83,7 +84,11 @@ public final class AdminService {
     this.reporter = reporter;
   }
 
-  public void registerHandlers(HistoryVerifier history) {
+  /**
+   * {@code undecidedReasonFinder} takes a block ID, and yields "" unless its length is undecided.
+   */
+  public void registerHandlers(
+      HistoryVerifier history, LongFunction<CompletableFuture<String>> undecidedReasonFinder) {
     registerQuery(AdminMethods.GET_CLUSTER_SUMMARY, (peer, request) -> reporter.summarizeCluster());
     registerAsyncQuery(
         AdminMethods.LIST_NODES,
@@ -98,7 +103,8 @@ public final class AdminService {
         AdminMethods.LIST_OPEN_FILES,
         (peer, request) -> reporter.listOpenFiles(request, OPEN_FILES_PER_PAGE));
     registerAsyncQuery(
-        AdminMethods.CHECK_FILE, new FsckService(runtime, registry, nodeClient)::checkPage);
+        AdminMethods.CHECK_FILE,
+        new FsckService(runtime, registry, nodeClient, undecidedReasonFinder)::checkPage);
     runtime
         .getContext()
         .register(

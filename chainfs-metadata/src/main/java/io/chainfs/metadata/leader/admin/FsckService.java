@@ -22,6 +22,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.LongFunction;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -38,6 +39,7 @@ final class FsckService {
   private final StateView view;
   private final NodeSet<?> nodes;
   private final NodeClient nodeClient;
+  private final LongFunction<CompletableFuture<String>> undecidedReasonFinder;
 
   /** The request identifies a page, because its blocks can change between two polls. */
   private record PageKey(Caller caller, CheckFileRequest request) {}
@@ -45,7 +47,12 @@ final class FsckService {
   private final Map<PageKey, CompletableFuture<CheckFileResponse>> runningVerifications =
       new HashMap<>();
 
-  FsckService(LeaderRuntime runtime, NodeSet<?> nodes, NodeClient nodeClient) {
+  FsckService(
+      LeaderRuntime runtime,
+      NodeSet<?> nodes,
+      NodeClient nodeClient,
+      LongFunction<CompletableFuture<String>> undecidedReasonFinder) {
+    this.undecidedReasonFinder = undecidedReasonFinder;
     this.runtime = runtime;
     this.nodes = nodes;
     this.nodeClient = nodeClient;
@@ -162,8 +169,24 @@ final class FsckService {
       Function<List<BlockProblem>, CheckFileResponse.Builder> responseFactory) {
     return new BlockProblemFinder(view, nodes, nodeClient, request.getVerifyContent())
         .findProblems(blocks)
+        .thenCompose(this::addUndecidedReasons)
         .thenApply(responseFactory)
         .thenApply(page -> page.setCheckedBlockCount(blocks.size()).build());
+  }
+
+  /** Only a block that lacks a live replica can have an undecided length. */
+  private CompletableFuture<List<BlockProblem>> addUndecidedReasons(List<BlockProblem> problems) {
+    List<CompletableFuture<BlockProblem>> results =
+        problems.stream()
+            .map(
+                problem ->
+                    undecidedReasonFinder
+                        .apply(problem.getBlockId())
+                        .thenApply(
+                            reason -> problem.toBuilder().setUndecidedLengthReason(reason).build()))
+            .toList();
+    return CompletableFuture.allOf(results.toArray(CompletableFuture<?>[]::new))
+        .thenApply(unused -> results.stream().map(CompletableFuture::join).toList());
   }
 
   /** A block that has left its file is named by the snapshots that keep it. */

@@ -20,6 +20,7 @@ import io.chainfs.protocol.message.RecordVisibleLengthRequest;
 import io.chainfs.protocol.message.ReplicaLength;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 
 /** Records the lengths that readers return for open blocks, and checks the uncertain ones first. */
@@ -146,13 +147,40 @@ public final class LengthService {
     if (block == null || block.getSealed()) {
       return refuseAnswer(blockId, length);
     }
+    return collectAnswers(block).thenCompose(answers -> checkAnswers(block, length, answers));
+  }
+
+  /**
+   * Completes with what the length of an open block waits for, or with an empty string if fresh
+   * answers decide it, or if the block is sealed or has changed meanwhile.
+   */
+  public CompletableFuture<String> findUndecidedReason(long blockId) {
+    BlockRecord queriedBlock = runtime.getView().getBlock(blockId);
+    // A restored block with sources has no members yet, and its lease recovery reports its wait.
+    if (queriedBlock == null
+        || queriedBlock.getSealed()
+        || queriedBlock.getSourceBlockIdsCount() > 0) {
+      return CompletableFuture.completedFuture("");
+    }
+    return collectAnswers(queriedBlock)
+        .thenApply(
+            answers ->
+                Objects.equals(queriedBlock, runtime.getView().getBlock(blockId))
+                        && LengthRule.decide(createEvidence(queriedBlock, answers))
+                            instanceof Waiting waiting
+                    ? describeWait(queriedBlock, waiting)
+                    : "");
+  }
+
+  /** Completes with the members' answers by replica ID. */
+  private CompletableFuture<Map<Long, ReplicaLength>> collectAnswers(BlockRecord block) {
     Map<Long, ReplicaLength> answersByReplicaId = new HashMap<>();
     return CompletableFuture.allOf(
             block.getReplicasList().stream()
                 .filter(queries::mayHoldFlushedBytes)
                 .map(replica -> collectAnswer(block, replica, answersByReplicaId))
                 .toArray(CompletableFuture<?>[]::new))
-        .thenCompose(answered -> checkAnswers(block, length, answersByReplicaId));
+        .thenApply(answered -> answersByReplicaId);
   }
 
   private CompletableFuture<Void> collectAnswer(
@@ -171,27 +199,14 @@ public final class LengthService {
     if (block == null || block.getSealed() || block.getStamp() != queriedBlock.getStamp()) {
       return refuseAnswer(blockId, length);
     }
-    FenceEvidence evidence =
-        new FenceEvidence(
-            block.getReplicasList().stream()
-                .filter(
-                    replica ->
-                        answersByReplicaId.containsKey(replica.getReplicaId())
-                            || queries.mayHoldFlushedBytes(replica))
-                .map(replica -> assessMember(block, replica.getReplicaId(), answersByReplicaId))
-                .toList(),
-            /* graceElapsed= */ true);
+    FenceEvidence evidence = createEvidence(block, answersByReplicaId);
     if (evidence.listMembers(Status.INTACT).isEmpty()) {
       return refuseAnswer(blockId, length);
     }
     LengthRule.Decision decision = LengthRule.decide(evidence);
     if (decision instanceof Waiting waiting) {
       runtime.countEvent(LeaderEvent.LENGTH_UNDECIDED);
-      return refuseAnswer(
-          MemberQueries.describeWait(
-              block,
-              waiting,
-              member -> queries.describeMember(Blocks.getReplica(block, member.replicaId()))));
+      return refuseAnswer(describeWait(block, waiting));
     }
     Decided decided = (Decided) decision;
     if (length >= decided.flushBound()) {
@@ -202,6 +217,26 @@ public final class LengthService {
             "a damaged member of blockId=%d exceeds length=%d, so the block needs a rebuild by its writer or a lease recovery"
                 .formatted(blockId, length))
         : refuseAnswer(blockId, length);
+  }
+
+  private FenceEvidence createEvidence(
+      BlockRecord block, Map<Long, ReplicaLength> answersByReplicaId) {
+    return new FenceEvidence(
+        block.getReplicasList().stream()
+            .filter(
+                replica ->
+                    answersByReplicaId.containsKey(replica.getReplicaId())
+                        || queries.mayHoldFlushedBytes(replica))
+            .map(replica -> assessMember(block, replica.getReplicaId(), answersByReplicaId))
+            .toList(),
+        /* graceElapsed= */ true);
+  }
+
+  private String describeWait(BlockRecord block, Waiting waiting) {
+    return MemberQueries.describeWait(
+        block,
+        waiting,
+        member -> queries.describeMember(Blocks.getReplica(block, member.replicaId())));
   }
 
   private static FenceEvidence.Member assessMember(
