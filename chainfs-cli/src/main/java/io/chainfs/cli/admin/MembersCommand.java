@@ -55,6 +55,7 @@ final class MembersCommand extends ClientCommand {
       try {
         MemberStatus status = admin.getMemberStatus(address, TIMEOUT);
         addresses.addAll(status.getMemberAddressesList());
+        addresses.addAll(status.getContactAddressesList());
         statuses.put(address, status);
       } catch (UnavailableException e) {
         members.put(
@@ -74,7 +75,7 @@ final class MembersCommand extends ClientCommand {
               status.getTerm(),
               status.getAppliedLogIndex(),
               status.getStatusUrl(),
-              ""));
+              status.getRemoved() ? "stop this server, and omit it from the URI" : ""));
     }
     omitRemovedMembers(members, statuses, leader);
     Table table = new Table("ADDRESS", "ROLE", "TERM", "APPLIED_INDEX", "STATUS_PAGE", "ERROR");
@@ -109,6 +110,7 @@ final class MembersCommand extends ClientCommand {
         (address, status) -> {
           if (leader.isEmpty()
               || listedAddresses.contains(address)
+              || status.getRemoved()
               || getRole(status, leader).equals(NON_VOTER_ROLE)) {
             listedAddresses.add(status.getAddress());
           }
@@ -126,6 +128,9 @@ final class MembersCommand extends ClientCommand {
 
   /** A voter cannot know that it was removed or deposed, so only a leader confirms its role. */
   private static String getRole(MemberStatus status, Optional<MemberStatus> leader) {
+    if (status.getRemoved()) {
+      return "removed";
+    }
     if (!status.getVoting() && !status.getLeader()) {
       return NON_VOTER_ROLE;
     }

@@ -448,10 +448,17 @@ public final class MetadataChannel {
                           ErrorCode.TIMEOUT, attemptAddress + " answered too late"));
                 } else {
                   handleFailure(
-                      new ChainFsException(
-                          ErrorCode.UNAVAILABLE, attemptAddress + " has no metadata yet"));
+                      new ChainFsException(ErrorCode.UNAVAILABLE, describeEmptyMember(status)));
                 }
               });
+    }
+
+    /** A restart can erase a member's knowledge of its removal. */
+    private String describeEmptyMember(MemberStatus status) {
+      return status.getContactAddressesCount() == 0
+          ? attemptAddress + " has no metadata yet"
+          : "%s has no metadata yet, because it has not joined the group or was removed from it; put a member in the URI: %s"
+              .formatted(attemptAddress, String.join(", ", status.getContactAddressesList()));
     }
 
     private void handleFailure(ChainFsException error) {

@@ -124,6 +124,12 @@ public final class PinnedNetwork implements Network {
       checkClusterUuid(clusterUuid, status.getClusterUuid());
       return;
     }
+    if (status.getRemoved()) {
+      throw new ChainFsException(
+          ErrorCode.UNAVAILABLE,
+          "%s was removed from the metadata group; put a remaining member in the URI: %s"
+              .formatted(address, String.join(", ", status.getContactAddressesList())));
+    }
     if (!locator.addresses().contains(address)
         && Collections.disjoint(locator.addresses(), status.getMemberAddressesList())) {
       throw new ChainFsException(

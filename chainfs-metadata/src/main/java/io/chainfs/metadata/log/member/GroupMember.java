@@ -169,6 +169,11 @@ public final class GroupMember implements AutoCloseable {
           .setTerm(node.getTerm())
           .setVoting(node.isVoting());
     }
+    if (status.getMemberAddressesCount() == 0) {
+      status
+          .setRemoved(lifecycle.isRemoved())
+          .addAllContactAddresses(lifecycle.getContactAddresses());
+    }
     return status.build();
   }
 

@@ -63,6 +63,9 @@ final class MemberLifecycle {
   /** Whether the current incarnation has become a voter. */
   private boolean promoted;
 
+  private volatile boolean removed;
+  private volatile List<String> contactAddresses = List.of();
+
   private List<GroupPeer> knownVoters = List.of();
   private CompletableFuture<?> rejoinCall = CompletableFuture.completedFuture(true);
 
@@ -99,6 +102,16 @@ final class MemberLifecycle {
     return waitCount.get() * POLL_INTERVAL_MILLIS >= 1000;
   }
 
+  /** Returns whether this process was removed from the group and not added again. Thread-safe. */
+  boolean isRemoved() {
+    return removed;
+  }
+
+  /** Returns the servers that this member asks for its promotion, if it needs one. Thread-safe. */
+  List<String> getContactAddresses() {
+    return contactAddresses;
+  }
+
   /** Returns the identity of an unformatted directory, or null if the member is stopped first. */
   @Nullable MemberIdentity awaitCluster() throws IOException, InterruptedException {
     peerStateSource = () -> PeerState.newBuilder().setAddress(context.getOwnAddress()).build();
@@ -127,6 +140,8 @@ final class MemberLifecycle {
       String rejoinReason = runIncarnation(identity, joining);
       if (rejoinReason != null) {
         LOG.warn("Member {} rejoins under a new ID: {}", identity.memberId(), rejoinReason);
+        contactAddresses = List.copyOf(context.getPeerAddresses(knownVoters));
+        removed = rejoinReason.equals(RestartVerifier.REMOVAL_REASON);
         identity = directory.createEmptyIncarnation(identity.clusterId(), identity.foundingIndex());
         joining = true;
       }
@@ -299,10 +314,12 @@ final class MemberLifecycle {
         }
         if ((promoted || startedAsVoter) && detectRemoval(node, removalMonitor)) {
           knownVoters = node.getVoters();
-          return "it was removed from the group";
+          return RestartVerifier.REMOVAL_REASON;
         }
         if (!promoted && node.isVoting()) {
           promoted = true;
+          removed = false;
+          contactAddresses = List.of();
           directory.deleteOtherIncarnations(node.getIdentity());
         } else if (!promoted && rejoinCall.isDone()) {
           requestPromotion(node);
@@ -362,7 +379,8 @@ final class MemberLifecycle {
           predecessorIndex);
     }
     List<CompletableFuture<?>> calls = new ArrayList<>();
-    for (String address : context.getPeerAddresses(knownVoters)) {
+    contactAddresses = List.copyOf(context.getPeerAddresses(knownVoters));
+    for (String address : contactAddresses) {
       calls.add(
           context
               .peerClient()

@@ -24,6 +24,8 @@ import java.util.stream.Stream;
 
 /** Decides from peers and storage nodes whether a restarted member may rely on its disk. */
 final class RestartVerifier {
+  static final String REMOVAL_REASON = "it was removed from the group";
+
   /** Every heartbeat updates a storage node's witnessed index, so a sample suffices. */
   static final int MAX_WITNESS_COUNT = 64;
 
@@ -67,8 +69,7 @@ final class RestartVerifier {
       // With an equal index, a later configuration of another peer may add this member.
       if (peer.getConfigurationIndex() > own.getConfigurationIndex() && hasRemoved(peer, own)) {
         checkNotSuperseded(peer, own);
-        return new Rejected(
-            "the configuration at index " + peer.getConfigurationIndex() + " omits this member");
+        return new Rejected(REMOVAL_REASON);
       }
     }
     List<PeerState> candidates = selectCandidates(own, peers);
