@@ -1,7 +1,9 @@
 package io.chainfs.cli.server;
 
 import io.chainfs.bench.support.Cleanup;
+import io.chainfs.cli.support.ErrorReporter;
 import io.chainfs.cli.support.Logging;
+import io.chainfs.config.ConfigurationException;
 import io.chainfs.config.Setting;
 import io.chainfs.config.Settings;
 import io.chainfs.config.TerminalText;
@@ -15,10 +17,12 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.Spec;
 
 /** The options, configuration loading and logging that both server commands share. */
@@ -65,16 +69,45 @@ abstract class ServerCommand implements Callable<Integer> {
     if (insecure) {
       overrides.put(TransportSettings.INSECURE.key(), "true");
     }
+    if (printConfiguration) {
+      printSettings(loadSettings());
+      return ExitCode.OK;
+    }
+    Logging.configureServer(logDirectory == null ? null : role.getLogFile(logDirectory));
+    try {
+      configureAndRunServer();
+    } catch (IOException | RuntimeException e) {
+      if (logDirectory != null) {
+        logFatalError(e);
+      }
+      throw e;
+    }
+    return ExitCode.OK;
+  }
+
+  /** {@link ErrorReporter} prints the error only to standard error, which may be discarded. */
+  private static void logFatalError(Exception error) {
+    Logger logger = LoggerFactory.getLogger(ServerCommand.class);
+    if (error instanceof IOException
+        || error instanceof ConfigurationException
+        || error instanceof ParameterException) {
+      logger.error("Exiting: {}", ErrorReporter.describeError(error));
+    } else {
+      logger.error("Exiting after an unexpected error", error);
+    }
+  }
+
+  private Settings loadSettings() throws IOException {
     Settings settings =
         configurationFile == null
             ? Settings.of(overrides)
             : Settings.load(configurationFile, overrides);
     settings.validate(role.getSettings());
-    if (printConfiguration) {
-      printSettings(settings);
-      return ExitCode.OK;
-    }
-    Logging.configureServer(logDirectory == null ? null : role.getLogFile(logDirectory));
+    return settings;
+  }
+
+  private void configureAndRunServer() throws IOException, InterruptedException {
+    Settings settings = loadSettings();
     if (role == ServerRole.METADATA) {
       Logging.configureAuditLog(logDirectory == null ? null : logDirectory.resolve("audit.log"));
     }
@@ -84,7 +117,6 @@ abstract class ServerCommand implements Callable<Integer> {
       thread.start();
     }
     runServer(settings);
-    return ExitCode.OK;
   }
 
   private void printSettings(Settings settings) {
