@@ -88,9 +88,9 @@ final class RestoreOptions {
         """
         Restored cluster %s (%s) at %slog index %d: %d files, %d directories, %d blocks, %d storage nodes, %d lost hosts
         %s
-        Every later change is undone: names, modes, owners, quotas and retention policies return to those of the source, and deleted files reappear, possibly without their blocks.
+        The most recent member's directory lacks no change. With any other source, every later change is undone: names, modes, owners, quotas and retention policies return to those of the source, and deleted files reappear, possibly without their blocks.
         Later blocks stay in the quarantine until you purge it, and fsck does not report them. 'admin quarantine --export' saves them as block-ID, without their paths.
-        The %d open files will be closed, and can end before bytes that were flushed after the source.
+        The %d open files will be closed, and with such a source can end before bytes that were flushed after it.
         The restored cluster needs servers of this release.
         """,
         report.clusterId(),

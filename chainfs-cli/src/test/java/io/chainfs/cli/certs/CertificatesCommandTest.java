@@ -135,6 +135,10 @@ class CertificatesCommandTest {
     assertThat(runCommand("crl")).isZero();
     Files.writeString(identity.resolve("crl.pem"), standardOutput.toString(), APPEND);
     TlsContext.createForJdkServer(identity).close();
+
+    Files.write(identity.resolve("ca.pem"), Files.readAllBytes(directory.resolve("ca.pem")));
+    assertThatThrownBy(() -> TlsContext.createForJdkServer(identity))
+        .hasMessageContaining("which ca.pem lacks");
   }
 
   @Test

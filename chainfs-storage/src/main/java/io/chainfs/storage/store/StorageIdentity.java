@@ -60,7 +60,7 @@ final class StorageIdentity {
         throw new ChainFsException(
             failure.getCode(),
             failure.toResponse().getMessage()
-                + ". Mount or repair its disk, or remove it from storage.data.directories",
+                + ". Mount or repair its disk, and check that the directory exists and belongs to the node's user; or remove it from storage.data.directories",
             failure);
       }
     }

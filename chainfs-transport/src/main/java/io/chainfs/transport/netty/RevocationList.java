@@ -55,7 +55,10 @@ final class RevocationList extends PKIXCertPathChecker {
                       authority.getSubjectX500Principal().equals(list.getIssuerX500Principal()))
               .findFirst()
               .orElseThrow(
-                  () -> new SignatureException(file.getFileName() + " was issued by another CA"))
+                  () ->
+                      new SignatureException(
+                          "%s has a list of the CA '%s', which ca.pem lacks; add that CA to ca.pem, or remove its list"
+                              .formatted(file.getFileName(), list.getIssuerX500Principal())))
               .getPublicKey());
       issuers.add(list.getIssuerX500Principal());
       for (X509CRLEntry entry :

@@ -347,7 +347,7 @@ final class SocketHandler extends ChannelInboundHandlerAdapter
       // writers and storage nodes that could use another server.
       return new ChainFsException(
           ErrorCode.UNAVAILABLE,
-          "TLS failed (both ends need a valid certificate of the same CA): "
+          "TLS failed (both ends need a certificate of the same CA that is neither expired nor revoked): "
               + (cause == null ? error : cause).getMessage(),
           error);
     }

@@ -238,7 +238,12 @@ record TlsCredentials(
     Path file = directory.resolve(name);
     if (!Files.isReadable(file)) {
       throw new ConfigurationException(
-          "%s=%s has no readable %s".formatted(TransportSettings.TLS_DIRECTORY, directory, name));
+          "%s=%s has no readable %s; check that the file exists, and that its owner and mode let user=%s read it"
+              .formatted(
+                  TransportSettings.TLS_DIRECTORY,
+                  directory,
+                  name,
+                  System.getProperty("user.name")));
     }
     return file.toFile();
   }

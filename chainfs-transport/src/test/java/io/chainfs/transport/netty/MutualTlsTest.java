@@ -209,7 +209,7 @@ class MutualTlsTest {
             issueCertificate("CN=a,OU=user", authority),
             startServer("CN=b,OU=node", createAuthority()));
     assertThat(cause.getCode()).isEqualTo(ErrorCode.UNAVAILABLE);
-    assertThat(cause).hasMessageContaining("TLS failed");
+    assertThat(cause).hasMessageContainingAll("TLS failed", "revoked");
   }
 
   @Test
