@@ -20,7 +20,7 @@ Listing the pending recoveries instead would miss the first `lease.timeout` afte
 **Cause.** A removed member takes a new ID and an empty state, so that it can be added again. Its status came from that state's configuration, which names nobody.
 
 **Fix.** Its status has `removed` and the addresses that it asks for a promotion. `admin members` follows them, and a client's error names them. A client does not follow them: they can be outdated, and the member has no cluster UUID to check them against.
-The flag is not stored, so after a restart the error can say only that the member "has not joined the group or was removed from it".
+The flag is not stored. A restart derives it again from the previous ID's log; once that ID is retired, the error can say only that the member "has not joined the group or was removed from it".
 
 **Test.** `RemovedMemberIT`.
 
