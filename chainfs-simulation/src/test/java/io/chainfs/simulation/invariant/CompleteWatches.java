@@ -18,6 +18,7 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicBoolean;
 
 /**
  * A watcher that stores its cursor gets each change once and in commit order. After the run, the
@@ -45,7 +46,9 @@ public final class CompleteWatches {
             .await(host.getClient().pollEvents(WatchRequest.getDefaultInstance()))
             .getCursor();
     cursor = startCursor;
-    host.runAtEachStart(() -> pollEvents(/* contacted= */ false));
+    // The first process has had the response with the cursor.
+    AtomicBoolean firstProcess = new AtomicBoolean(true);
+    host.runAtEachStart(() -> pollEvents(/* contacted= */ firstProcess.getAndSet(false)));
   }
 
   /** {@code contacted} is whether this process has had a response. */
