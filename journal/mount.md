@@ -107,6 +107,8 @@ A script paused the reading mount during each truncation, beside four `stat` loo
 The first `lseek` after a truncation took 6.7 ms and the next 1.0 ms (medians of 50, load average 150, Linux 7.3.0).
 The tests are `endOfFileBesideDelayedStatCallsSeesARemoteTruncation`, which was the expected failure, two `test_end_of_file` cases and `KernelLengthTest`.
 
+The child and the unmount used the mount point's path from the start, so both failed after a rename of its parent. They now resolve a descriptor of that parent (`MountPointRenameIT`).
+
 ### Copies at the last known end of file
 
 The mount cannot fix this by any reply or notification. From the source of Debian's 6.12.124:

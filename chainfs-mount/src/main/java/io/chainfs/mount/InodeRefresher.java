@@ -2,6 +2,7 @@ package io.chainfs.mount;
 
 import io.chainfs.mount.fuse.Errno;
 import io.chainfs.mount.fuse.ErrnoException;
+import io.chainfs.mount.fuse.MountPoint;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Map;
@@ -21,11 +22,11 @@ final class InodeRefresher {
   /** Also ends a deadlock with an unlink that holds the root's lock and waits for the file's. */
   private static final long TIMEOUT_SECONDS = 5;
 
-  private final Path mountDirectory;
+  private final MountPoint mountPoint;
   private final Map<String, Node> nodesByAlias = new ConcurrentHashMap<>();
 
-  InodeRefresher(Path mountDirectory) {
-    this.mountDirectory = mountDirectory;
+  InodeRefresher(MountPoint mountPoint) {
+    this.mountPoint = mountPoint;
   }
 
   @Nullable Node findNode(String alias) {
@@ -39,7 +40,7 @@ final class InodeRefresher {
    */
   void refreshInode(Node node) throws IOException {
     String alias = ".chainfs-refresh-" + UUID.randomUUID();
-    Path path = mountDirectory.resolve(alias);
+    Path path = mountPoint.resolveDirectory().resolve(alias);
     nodesByAlias.put(alias, node);
     try {
       Process process =

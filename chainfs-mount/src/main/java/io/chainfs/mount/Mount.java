@@ -51,7 +51,7 @@ public final class Mount implements Closeable {
     PathResolver resolver = new PathResolver(client, nodes);
     leases = new Leases(nodes, resolver, mountPoint.getIdentity());
     connection = new FuseConnection(mountPoint, readOnly, allowOther);
-    InodeRefresher refresher = new InodeRefresher(mountPoint.getDirectory());
+    InodeRefresher refresher = new InodeRefresher(mountPoint);
     KernelCache kernelCache =
         new KernelCache(connection, nodes, resolver, refresher, allowPageCache);
     connection.startWorkers(

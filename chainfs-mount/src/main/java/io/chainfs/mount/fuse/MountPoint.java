@@ -35,12 +35,17 @@ public final class MountPoint {
   private final Path directory;
   private final UUID identity;
 
+  /** Follows renames of the ancestors. The kernel refuses to rename the mount point itself. */
+  private final int parentDescriptor;
+
   /** The mount of a killed predecessor still covers the directory. */
   private final boolean covered;
 
   private MountPoint(Path directory, Path lockedDirectory, boolean covered) throws IOException {
     this.directory = directory;
     this.covered = covered;
+    parentDescriptor =
+        Libc.open(directory.resolveSibling(".").toString(), Libc.O_PATH | Libc.O_CLOEXEC);
     List<Object> parts =
         List.of(
             Files.readAllLines(Path.of("/proc/sys/kernel/random/boot_id")),
@@ -91,8 +96,10 @@ public final class MountPoint {
     return identity;
   }
 
-  public Path getDirectory() {
-    return directory;
+  /** Returns the present path of the mount point. */
+  public Path resolveDirectory() throws IOException {
+    return Files.readSymbolicLink(Libc.getDescriptorPath(parentDescriptor))
+        .resolve(directory.getFileName());
   }
 
   /** Attaches a new connection, and returns its descriptor. */
@@ -142,7 +149,7 @@ public final class MountPoint {
   }
 
   void unmount() throws IOException {
-    detachMount(directory);
+    detachMount(resolveDirectory());
   }
 
   /** Unlike {@link Path#toRealPath}, this needs no answer from a mount at {@code path}. */
