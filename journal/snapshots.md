@@ -91,6 +91,6 @@ The simulator found one bug, in two of 1,200 seeds: after a restore, the length 
 
 **Cause.** `/.snapshot/NAME` counted toward both limits.
 
-**Fix.** Queries of snapshots allow two more components and 266 more bytes. Live paths and log entries keep their limits.
+**Fix.** Queries of snapshots allow two more components and 266 more bytes. Live paths and log entries keep their limits. `fsck` of such a path also asked the trash, whose refusal it now takes for no entries.
 
 **Test.** `SnapshotCommandsTest.pathLimitsLeaveRoom…` and `SnapshotCommandsIT.fileAtBothPathLimitsIsRestored` failed without the fix.

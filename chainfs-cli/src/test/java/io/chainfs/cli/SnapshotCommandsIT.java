@@ -115,6 +115,7 @@ class SnapshotCommandsIT {
     runner.expectSuccess("sync", "--snapshot", name, "/limits", "/limits");
     assertThat(runner.expectSuccess("cat", path)).isEqualTo("content");
     runner.expectSuccess("fsck", "/limits/.snapshot");
+    assertThat(runner.expectJson("fsck", saved).get("block_count").asInt()).isOne();
   }
 
   @Test

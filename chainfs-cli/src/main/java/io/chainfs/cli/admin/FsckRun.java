@@ -150,7 +150,14 @@ final class FsckRun {
   }
 
   private void checkNewTrashEntries() throws IOException {
-    visitNewTrashFiles((path, trashId) -> checkFile(path, trashId));
+    try {
+      visitNewTrashFiles((path, trashId) -> checkFile(path, trashId));
+    } catch (ChainFsException e) {
+      // A path in a snapshot can exceed the limits of a live path, and so of every trash entry.
+      if (e.getCode() != ErrorCode.LIMIT_EXCEEDED || !checkedTrashIds.isEmpty()) {
+        throw e;
+      }
+    }
   }
 
   private void visitNewTrashFiles(TrashVisitor visitor) throws IOException {
