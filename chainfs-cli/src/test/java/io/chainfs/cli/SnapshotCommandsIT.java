@@ -93,9 +93,7 @@ class SnapshotCommandsIT {
           .comparingOnlyFields("mode", "owner", "group", "modificationTime")
           .isEqualTo(expected);
     }
-    await()
-        .atMost(Duration.ofMinutes(1))
-        .until(() -> client.getAdmin().getClusterSummary().getSnapshotBytes() == 0);
+    awaitNoSnapshotBytes();
   }
 
   @Test
@@ -116,6 +114,9 @@ class SnapshotCommandsIT {
     assertThat(runner.expectSuccess("cat", path)).isEqualTo("content");
     runner.expectSuccess("fsck", "/limits/.snapshot");
     assertThat(runner.expectJson("fsck", saved).get("block_count").asInt()).isOne();
+
+    runner.expectSuccess("snapshot", "delete", "/limits", name);
+    awaitNoSnapshotBytes();
   }
 
   @Test
@@ -140,5 +141,12 @@ class SnapshotCommandsIT {
     log.write(content.getBytes(UTF_8));
     log.flush();
     return log;
+  }
+
+  /** The tests share the cluster, and so its total. */
+  private void awaitNoSnapshotBytes() {
+    await()
+        .atMost(Duration.ofMinutes(1))
+        .until(() -> client.getAdmin().getClusterSummary().getSnapshotBytes() == 0);
   }
 }
