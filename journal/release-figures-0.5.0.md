@@ -57,6 +57,36 @@ The third run of each release met a slow phase: for 10 s, the device wrote 400 t
 
 The lower p99 costs two thirds of the streams' rate or more. The files had 512 MiB instead of the target's 2 GiB, and the windows of 15 s are too short to count as sustained load. Repair was not measured.
 
+## Other interfaces
+
+Here 0.5.0 is aeea0851. `new-stream tree interfaces` alternated with 0.4.0's `tree` and with `hdfs-stream`. The page has the main figures. The windows have 3 to 4 s, and the servers were still compiling.
+
+| | 0.5.0 | 0.4.0 |
+|---|---|---|
+| `put` of 20,000 files of 1 KiB, s | 10.4, 10.0, 11.4 | 14.3, 12.8, 13.5 |
+| `ls -R` | 1.41, 1.46, 1.39 | 1.02, 1.32, 1.32 |
+| `fsck` | 1.28, 1.10, 1.19 | 20.4, 21.3, 22.9 |
+| `chmod -R` | 2.55, 2.22, 2.71 | 55.1, 63.9, 51.7 |
+| Third `ls` without TLS | 0.46, 0.44, 0.44 | 0.50, 0.51, 0.44 |
+| First `ls` on a new cluster of three nodes with TLS | 1.34, 1.27, 1.28 | 1.84, 1.74, 1.61 |
+| The third, which the page has | 1.00, 0.99, 1.07 | 1.67, 1.97, 1.63 |
+| Steal in `tree`, cores | 0.16, 0.01, 0.45 | 0.04, 0.01, 0.02 |
+
+| 0.5.0 alone | |
+|---|---|
+| 200 Java writers: p50; p99, ms | 2.2, 2.1, 2.3; 19, 12, 14 |
+| 2,000 gateway writers at 100 ms: p50; p99, ms | 2.7, 3.1, 2.7; 32, 22, 59 |
+| The gateway's CPU per flush at that load, µs | 177, 188, 176 |
+| S3 with 4 KiB and 64 callers: Put; Get per second | 1,916, 1,692, 1,926; 12,454, 7,739, 10,115 |
+| `mkdir` p50 with 100 watchers; then none; then 100, ms | 3.2, 4.2, 3.5; 2.9, 3.5, 2.9; 2.7, 3.6, 2.9 |
+| Delivery p99 in the last of those phases, ms | 0.3, 0.5, 0.3 |
+| Steal in `interfaces`; `new-stream`; `hdfs-stream` | 0.07, 0.27, 0.14; 0.09, 0.04, 0.61; 0.14, 0.09, 0.01 |
+
+The follower's logs had 10,000 flushes/s in all. Warm-up hides the watchers' cost, so its target of 5% is undecided. The stream on a new cluster has about half the write rate of the page's warm one; HDFS was only measured new.
+
+**Not measured.** The mount did not start, because that machine lacked libfuse3, so T15 has only [figures from a busy host](mount.md#mount-python-and-watches-against-their-targets).
+Neither were a slow or cut-off node, four streams, snapshots, `sync`, MinIO or large S3 listings.
+
 ## Earlier figures
 
 These were on the page during development. Each names its commit, and "0.5.0" means that commit. Other entries have the [restart of 10,000 logs](cluster-restart.md#10000-logs),
