@@ -99,6 +99,7 @@ These are the failures of the seeds from 70,000,001 on.
 | 70018387 | `NoServiceFromMountPoints`: a node served from a mount point. | Checker: a copy of the node's disks ran at another address, so a new node was allowed. The checker took a response that only names the recorded boot ID for a registration of the original. | Only a completed registration counts. |
 | 70028441 | `NoServiceFromMountPoints`: a node served from a mount point. | Product: [a removed node was not compared with its own tombstone](bugs/decommissioned-node-returns.md#with-a-copy-in-one-mount-point). | The leader compares it. |
 | 70032672 | `NoUnexplainedWaits`: a node waited with its real disks. | Product: [it had refreshed the marker in an unaccepted copy](bugs/refused-start-writes-to-mount-point.md#a-marker-in-the-copy-outdated-the-real-disk). | Markers wait for the acceptance. |
+| 70094242 | `StandbyRecords`: a standby was left behind. | Checker: its node was cut off, decommissioned and removed, which drops pending deletions. When the node returned, all its replicas were quarantined, as `NodeRemover` intends. | The checker forgets the standbys of a node whose record is gone. |
 
 ## Checkers that excused too much
 

@@ -45,7 +45,7 @@ public final class StandbyRecords implements HistoryListener {
   private final Map<Long, Map<Long, Role>> rolesByBlockId = new HashMap<>();
 
   /** A quarantined one with a stamp has been a member since, and may have been declared lost. */
-  private final Set<Long> standbyReplicaIds = new HashSet<>();
+  private final Map<Long, Long> storageIdsByStandbyId = new HashMap<>();
 
   /** A lease recovery may quarantine these committed members, in records without a stamp. */
   private final Set<Long> memberReplicaIds = new HashSet<>();
@@ -81,7 +81,7 @@ public final class StandbyRecords implements HistoryListener {
             || frame.isSuccessfulResponse(NamespaceMethods.COMMIT)
             || frame.isRequest(StorageMethods.FENCE_REPLICA))) {
       checkState(frame);
-    } else if (!standbyReplicaIds.isEmpty()
+    } else if (!storageIdsByStandbyId.isEmpty()
         && frame.isSuccessfulResponse(MembershipMethods.HEARTBEAT)
         && cluster.getSimulation().nanoTime() - lastCheckNanos > QUARANTINE_CHECK_INTERVAL_NANOS) {
       checkState(frame);
@@ -106,6 +106,8 @@ public final class StandbyRecords implements HistoryListener {
         rolesByBlockId.remove(blockId);
       }
     }
+    // The removal of a dead node drops its deletions, so all its replicas return as unknown ones.
+    storageIdsByStandbyId.values().removeIf(storageId -> state.getNode(storageId) == null);
     state.getNodes().stream()
         .filter(node -> !faultyAddresses.contains(node.getAddress()))
         .forEach(node -> checkQuarantine(state, node));
@@ -127,7 +129,8 @@ public final class StandbyRecords implements HistoryListener {
           "has a member on its standby's node",
           block);
       addRole(state, roles, block.getStandby(), Role.STANDBY);
-      standbyReplicaIds.add(block.getStandby().getReplicaId());
+      storageIdsByStandbyId.put(
+          block.getStandby().getReplicaId(), block.getStandby().getStorageId());
     }
     if (block.hasDemoted()) {
       check(
@@ -163,7 +166,7 @@ public final class StandbyRecords implements HistoryListener {
     for (QuarantineRecord record :
         state.listQuarantine(node.getStorageId(), state.getSummary().getRestoreFloor(), 1000)) {
       long replicaId = record.getReplica().getReplicaId();
-      if (standbyReplicaIds.contains(replicaId)
+      if (storageIdsByStandbyId.containsKey(replicaId)
           && !memberReplicaIds.contains(replicaId)
           && record.getReplica().getStamp() == 0) {
         throw new Violation(
