@@ -44,7 +44,7 @@ public final class StandbyRecords implements HistoryListener {
   private final SimulatedCluster cluster;
   private final Map<Long, Map<Long, Role>> rolesByBlockId = new HashMap<>();
 
-  /** A quarantined one with a stamp has been a member since, and may have been declared lost. */
+  /** The node of each standby. A quarantined one with a stamp has been a member since. */
   private final Map<Long, Long> storageIdsByStandbyId = new HashMap<>();
 
   /** A lease recovery may quarantine these committed members, in records without a stamp. */
