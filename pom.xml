@@ -6,7 +6,7 @@
 
   <groupId>io.chainfs</groupId>
   <artifactId>chainfs</artifactId>
-  <version>0.5.0</version>
+  <version>0.6.0</version>
   <packaging>pom</packaging>
 
   <name>ChainFS</name>

@@ -7,7 +7,7 @@
   <!-- Has no parent, so that each application keeps its own library versions. -->
   <groupId>io.chainfs.applications</groupId>
   <artifactId>applications</artifactId>
-  <version>0.5.0</version>
+  <version>0.6.0</version>
   <description>Tests of outside programs that have only one ChainFS artifact added.</description>
   <packaging>pom</packaging>
 

@@ -7,7 +7,7 @@
   <parent>
     <groupId>io.chainfs</groupId>
     <artifactId>chainfs</artifactId>
-    <version>0.5.0</version>
+    <version>0.6.0</version>
   </parent>
 
   <artifactId>chainfs-simulation</artifactId>

@@ -7,7 +7,7 @@
   <parent>
     <groupId>io.chainfs.applications</groupId>
     <artifactId>applications</artifactId>
-    <version>0.5.0</version>
+    <version>0.6.0</version>
   </parent>
 
   <artifactId>webhdfs</artifactId>

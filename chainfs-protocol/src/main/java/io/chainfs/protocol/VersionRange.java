@@ -6,12 +6,13 @@ import java.util.OptionalInt;
 public record VersionRange(int min, int max) {
   /**
    * Each release from 0.5.0 on raises the maximum, so that HELLO identifies a client's release: 2
-   * is 0.2.0 to 0.4.0, and 3 is 0.5.0. A version may add frame types, but never redefines one.
+   * is 0.2.0 to 0.4.0, 3 is 0.5.0, and 4 is 0.6.0. A version may add frame types, but never
+   * redefines one.
    */
-  public static final VersionRange WIRE_VERSIONS = new VersionRange(2, 3);
+  public static final VersionRange WIRE_VERSIONS = new VersionRange(2, 4);
 
   /** The levels at which this release serves. It opens the data of lower ones, and raises it. */
-  public static final VersionRange FEATURE_LEVELS = new VersionRange(4, 5);
+  public static final VersionRange FEATURE_LEVELS = new VersionRange(4, 6);
 
   /** Returns the highest version in both ranges. */
   public OptionalInt findCommonVersion(VersionRange other) {

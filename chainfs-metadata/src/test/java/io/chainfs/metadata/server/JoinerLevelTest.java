@@ -26,7 +26,7 @@ class JoinerLevelTest {
 
   /** Release 0.3.0 has no level in its peer state. */
   @ParameterizedTest
-  @ValueSource(ints = {0, 4})
+  @ValueSource(ints = {0, 4, 5})
   void serverBelowTheCommittedLevelIsRefused(int peerStateLevel) throws IOException {
     try (ServerFixture fixture = new ServerFixture(directory, 1)) {
       MetadataServer.format(fixture.getSettings(0));
@@ -38,7 +38,7 @@ class JoinerLevelTest {
             ReplaceMemberRequest.newBuilder().setNewAddress(address).build();
 
         assertThatThrownBy(() -> fixture.callLeader(GroupMethods.REPLACE_MEMBER, request))
-            .hasMessageContaining(address + " does not support the cluster's featureLevel=5");
+            .hasMessageContaining(address + " does not support the cluster's featureLevel=6");
 
         fixture.createDirectory("/after");
         assertThat(fixture.getStatus(0).getMemberAddressesList()).isEqualTo(fixture.getAddresses());

@@ -75,11 +75,11 @@ class RollingUpgradeTest {
     cluster.restartMembers(ADDRESSES, OLD_RELEASE);
     cluster.restartMembers(ADDRESSES, NEW_RELEASE);
 
-    assertThat(simulation.await(finalizeUpgrade(true)).getCommittedLevel()).isEqualTo(5);
+    assertThat(simulation.await(finalizeUpgrade(true)).getCommittedLevel()).isEqualTo(6);
     cluster.restartMembers(ADDRESSES, NEW_RELEASE);
     simulation.await(proposeLevel5Command());
     assertThatThrownBy(() -> cluster.restartMembers(ADDRESSES, OLD_RELEASE))
-        .hasMessageContaining("has formatVersion=5");
+        .hasMessageContaining("has formatVersion=6");
 
     cluster.restartMembers(ADDRESSES, NEW_RELEASE);
     loadRunning = false;
@@ -266,7 +266,7 @@ class RollingUpgradeTest {
     assertThat(simulation.awaitFailure(finalizeUpgrade(false)))
         .hasMessageContaining("does not answer");
     simulation.await(finalizeUpgrade(true));
-    assertThat(cluster.leaderContext.createAuthority(1).getFeatureLevel()).isEqualTo(5);
+    assertThat(cluster.leaderContext.createAuthority(1).getFeatureLevel()).isEqualTo(6);
   }
 
   private MetadataChannel startUserWithRetentionRule() throws IOException {

@@ -18,7 +18,9 @@ public enum FeatureLevel {
   /** Release 0.4.0. */
   LEVEL_4(4),
   /** Release 0.5.0. */
-  LEVEL_5(5);
+  LEVEL_5(5),
+  /** Release 0.6.0. */
+  LEVEL_6(6);
 
   private static final FeatureLevel[] LEVELS = values();
 
