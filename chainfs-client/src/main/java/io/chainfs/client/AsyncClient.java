@@ -58,6 +58,7 @@ import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -122,6 +123,20 @@ public final class AsyncClient {
   /** Returns a scope whose mutations have exactly these preconditions. Thread-safe. */
   public AsyncClient withPreconditions(List<Precondition> conditions) {
     return new AsyncClient(this, conditions.stream().map(Precondition::createMessage).toList());
+  }
+
+  /** Returns a scope without the preconditions on {@code path}. Thread-safe. */
+  AsyncClient withoutPreconditionsOn(String path) {
+    List<String> names = splitPath(path);
+    return new AsyncClient(
+        this,
+        preconditions.stream()
+            .filter(condition -> !splitPath(condition.getPath()).equals(names))
+            .toList());
+  }
+
+  private static List<String> splitPath(String path) {
+    return Stream.of(path.split("/", -1)).filter(name -> !name.isEmpty()).toList();
   }
 
   /** Sends no further request for this scope's operations. Its streams continue. Thread-safe. */
@@ -215,7 +230,11 @@ public final class AsyncClient {
   }
 
   public CompletableFuture<FileReader> open(long fileId) {
-    return readSession.openReader(fileId);
+    return open(new FileHandle(fileId, ""));
+  }
+
+  public CompletableFuture<FileReader> open(FileHandle handle) {
+    return readSession.openReader(handle.createRequest());
   }
 
   public CompletableFuture<FileStatus> getStatus(String path, LengthMode lengthMode) {
@@ -254,7 +273,8 @@ public final class AsyncClient {
         files.stream()
             .map(
                 file ->
-                    new ReadSession.FilePrefix(file.fileId(), file.directory() ? 0 : file.length()))
+                    new ReadSession.FilePrefix(
+                        file.fileId(), file.path(), file.directory() ? 0 : file.length()))
             .toList(),
         AsyncClient::createBlockLocation);
   }
@@ -313,6 +333,12 @@ public final class AsyncClient {
   public CompletableFuture<Empty> moveToTrash(String path, boolean recursive) {
     DeleteRequest.Builder request =
         DeleteRequest.newBuilder().setPath(path).setRecursive(recursive).setUseTrash(true);
+    return mutate(NamespaceMethods.DELETE, call -> request.setCall(call).build());
+  }
+
+  public CompletableFuture<Empty> deleteUnlessWritten(String path, boolean recursive) {
+    DeleteRequest.Builder request =
+        DeleteRequest.newBuilder().setPath(path).setRecursive(recursive).setTrashIfWritten(true);
     return mutate(NamespaceMethods.DELETE, call -> request.setCall(call).build());
   }
 

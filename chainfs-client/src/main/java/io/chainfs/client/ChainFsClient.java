@@ -143,9 +143,10 @@ public final class ChainFsClient implements Closeable {
   /**
    * Returns a view of this client whose mutations fail with {@code PRECONDITION_FAILED}, and change
    * nothing, unless up to eight conditions hold at their commit. {@link #createStaged} checks them
-   * at its start and again at its publication. Reads, and the writes of an opened stream, ignore
-   * them. The view ends with this client, and its own {@link #close} does nothing. Needs feature
-   * level 5.
+   * at its start and again at its publication. So does {@link #appendStaged}, except that its lease
+   * takes the place of the conditions on its own path. Reads, and the writes of an opened stream,
+   * ignore them. The view ends with this client, and its own {@link #close} does nothing. Needs
+   * feature level 5.
    */
   public ChainFsClient withPreconditions(Precondition... conditions) throws IOException {
     List<Precondition> combined = new ArrayList<>(preconditions);
@@ -186,9 +187,9 @@ public final class ChainFsClient implements Closeable {
    */
   public StagedFile appendStaged(String path) throws IOException {
     PathArguments.checkEncoding(path);
-    // The lease excludes other changes until the publication, which follows a rename.
+    // The lease excludes other changes of the target, and the publication follows its rename.
     return LeasedStagedFile.create(
-        loop, client, client.withPreconditions(List.of()), path, scope -> scope.appendStaged(path));
+        loop, client, client.withoutPreconditionsOn(path), path, scope -> scope.appendStaged(path));
   }
 
   /** Takes the lease of a closed file and continues it in a new block. */
@@ -298,10 +299,18 @@ public final class ChainFsClient implements Closeable {
         loop, LoopCalls.callCancelable(client, scope -> scope.open(path)));
   }
 
-  /** Opens the file with the ID of an earlier stream or status, also after a rename. */
+  /**
+   * Opens the file with the ID of an earlier stream or status, also after a rename. Another user's
+   * file below a directory that this user cannot list needs {@link #open(FileHandle)}.
+   */
   public ChainFsInputStream open(long fileId) throws IOException {
+    return open(new FileHandle(fileId, ""));
+  }
+
+  /** Opens the current content of the handle's file, also after a rename. */
+  public ChainFsInputStream open(FileHandle handle) throws IOException {
     return new ChainFsInputStream(
-        loop, LoopCalls.callCancelable(client, scope -> scope.open(fileId)));
+        loop, LoopCalls.callCancelable(client, scope -> scope.open(handle)));
   }
 
   /** Returns a status, in which an open file has at least its flushed length. */

@@ -229,6 +229,11 @@ public final class ChainFsInputStream extends InputStream {
     return reader.getFile().getFileId();
   }
 
+  /** Returns a handle with which this user can open the file again, also after {@link #close}. */
+  public FileHandle getHandle() {
+    return new FileHandle(reader.getHandle());
+  }
+
   /** Returns the path that the file had when this stream last read its metadata. */
   public String getPath() {
     return reader.getFile().getPath();

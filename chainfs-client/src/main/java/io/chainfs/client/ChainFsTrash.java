@@ -65,6 +65,15 @@ public final class ChainFsTrash {
   }
 
   /**
+   * Deletes permanently, unless the path is or contains a file whose writer is active, suspended or
+   * appending at the commit. Then it acts like {@link #delete}.
+   */
+  public void deleteUnlessWritten(String path, boolean recursive) throws IOException {
+    PathArguments.checkEncoding(path);
+    LoopCalls.callCancelable(client, scope -> scope.deleteUnlessWritten(path, recursive));
+  }
+
+  /**
    * Like {@link ChainFsClient#createStaged} with overwrite, but the publication moves the replaced
    * file to the trash. The new file needs quota beside it.
    *

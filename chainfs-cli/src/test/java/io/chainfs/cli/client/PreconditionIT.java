@@ -38,4 +38,31 @@ class PreconditionIT {
       assertThat(client.getAdmin().getClusterSummary().getOpenFileCount()).isZero();
     }
   }
+
+  @Test
+  void atomicAppendChecksOtherPathsAtItsPublication() throws IOException {
+    try (ChainFsClient client = ChainFsClient.connect(CLUSTER.getUri())) {
+      client.create("/fencing/lock").close();
+      client.create("/fencing/log").close();
+      ChainFsClient leader =
+          client.withPreconditions(
+              new Precondition("/fencing/lock")
+                  .withFileId(client.getStatus("/fencing/lock").fileId()));
+      try (StagedFile append =
+          leader
+              .withPreconditions(new Precondition("/fencing//log").withLength(0L))
+              .appendStaged("/fencing/log")) {
+        append.getOutput().write(1);
+        append.publish(/* keepAttributes= */ false);
+      }
+      try (StagedFile append = leader.appendStaged("/fencing/log")) {
+        append.getOutput().write(2);
+        client.create("/fencing/lock", CreateOptions.DEFAULT.withOverwrite(true)).close();
+        assertThatThrownBy(() -> append.publish(false)).hasMessageContaining("expects");
+      }
+
+      assertThat(client.getStatus("/fencing/log").length()).isEqualTo(1);
+      client.delete("/fencing", /* recursive= */ true);
+    }
+  }
 }

@@ -70,7 +70,7 @@ public record HadoopNamespace(ChainFsClient client) {
     if (recursive && CHECKPOINT.matcher(path).matches()) {
       client.getTrash().purgeOwnEntries();
     } else {
-      client.delete(path, recursive);
+      client.getTrash().deleteUnlessWritten(path, recursive);
     }
   }
 

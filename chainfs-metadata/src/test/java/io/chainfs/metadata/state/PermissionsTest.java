@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatNoException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.protobuf.ByteString;
 import io.chainfs.metadata.message.Caller;
 import io.chainfs.metadata.message.Command;
 import io.chainfs.metadata.state.namespace.Namespace;
@@ -236,7 +237,17 @@ class PermissionsTest {
     LocateBlocksRequest.Builder request =
         LocateBlocksRequest.newBuilder().setFileId(writer.getHandle().getFileId());
 
-    assertThat(fixture.locateBlocks(MEMBER, request).getFile().getPath())
+    assertThatThrownBy(() -> fixture.locateBlocks(MEMBER, request))
+        .hasMessageContaining("cannot list")
+        .hasMessageNotContaining("/home/file");
+    assertThat(
+            fixture
+                .state
+                .getBlockReader()
+                .findBlocks(MEMBER, request.build(), /* signed= */ true)
+                .createResponse(storageId -> false, block -> ByteString.EMPTY)
+                .getFile()
+                .getPath())
         .isNotEqualTo("/home/file");
     assertThatThrownBy(
             () -> fixture.locateBlocks(OTHER, request.setLengthOnly(true).setTruncationCount(7)))

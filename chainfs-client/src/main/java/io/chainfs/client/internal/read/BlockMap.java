@@ -39,6 +39,10 @@ final class BlockMap {
 
   private final ReadContext context;
   private final boolean lengthOnly;
+
+  /** The fields of a request that select the file and prove the access to it. */
+  private volatile LocateBlocksRequest handle = LocateBlocksRequest.getDefaultInstance();
+
   private final NavigableMap<Long, LocatedBlock> sealedBlocksByOffset = new TreeMap<>();
   private List<LocatedBlock> openBlocks = List.of();
   private CompletableFuture<Void> pendingFetch = completedFuture(null);
@@ -62,6 +66,11 @@ final class BlockMap {
   static CompletableFuture<BlockMap> load(
       ReadContext context, LocateBlocksRequest.Builder request) {
     BlockMap blocks = new BlockMap(context, request.getLengthOnly());
+    blocks.handle =
+        LocateBlocksRequest.newBuilder()
+            .setKnownPath(request.getFileId() == 0 ? request.getPath() : request.getKnownPath())
+            .setReadTrash(request.getReadTrash())
+            .build();
     return blocks
         .fetchPage(request)
         .thenCompose(
@@ -78,6 +87,10 @@ final class BlockMap {
     blocks.listedBlocksOnly = true;
     blocks.applyTailPage(listing);
     return blocks;
+  }
+
+  LocateBlocksRequest getHandle() {
+    return handle.toBuilder().setFileId(file.getFileId()).build();
   }
 
   FileInfo getFile() {
@@ -254,7 +267,7 @@ final class BlockMap {
 
   private CompletableFuture<LocateBlocksResponse> fetchPage(long offset) {
     return fetchPage(
-            LocateBlocksRequest.newBuilder()
+            handle.toBuilder()
                 .setFileId(file.getFileId())
                 .setTruncationCount(file.getTruncationCount())
                 .setOffset(offset))
@@ -277,7 +290,16 @@ final class BlockMap {
                 .setLengthOnly(lengthOnly)
                 .setSupportsContinuations(true)
                 .build(),
-            context.readTimeout());
+            context.readTimeout())
+        .thenApply(this::renewHandle);
+  }
+
+  /** A leader of release 0.5.0 returns no signature. */
+  private LocateBlocksResponse renewHandle(LocateBlocksResponse page) {
+    if (!page.getHandleSignature().isEmpty()) {
+      handle = handle.toBuilder().setHandleSignature(page.getHandleSignature()).build();
+    }
+    return page;
   }
 
   private static boolean areOpenBlocksMissing(LocateBlocksResponse page) {

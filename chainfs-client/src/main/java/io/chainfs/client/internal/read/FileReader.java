@@ -7,6 +7,7 @@ import io.chainfs.client.internal.CallTimeout;
 import io.chainfs.protocol.ChainFsException;
 import io.chainfs.protocol.message.ErrorCode;
 import io.chainfs.protocol.message.FileInfo;
+import io.chainfs.protocol.message.LocateBlocksRequest;
 import io.chainfs.protocol.message.LocatedBlock;
 import io.netty.buffer.ByteBuf;
 import java.time.Duration;
@@ -58,6 +59,11 @@ public final class FileReader {
   /** Returns the file's most recently fetched metadata. Thread-safe. */
   public FileInfo getFile() {
     return blocks.getFile();
+  }
+
+  /** Returns a request that opens this file again. Thread-safe. */
+  public LocateBlocksRequest getHandle() {
+    return blocks.getHandle();
   }
 
   /** Thread-safe. */

@@ -46,7 +46,9 @@ final class ListingLocator<T> {
     if (file.length() == 0) {
       return completedFuture(List.of());
     }
-    return BlockMap.load(context, LocateBlocksRequest.newBuilder().setFileId(file.fileId()))
+    return BlockMap.load(
+            context,
+            LocateBlocksRequest.newBuilder().setFileId(file.fileId()).setKnownPath(file.path()))
         .thenCompose(blocks -> listBlocks(blocks, file.length()))
         .exceptionallyCompose(
             error ->

@@ -24,7 +24,7 @@ public final class ReadSession {
   /** A length, and the sealed length of the metadata that it belongs to. */
   public record ResolvedLength(long length, long sealedLength) {}
 
-  public record FilePrefix(long fileId, long length) {}
+  public record FilePrefix(long fileId, String path, long length) {}
 
   private final ReadContext context;
 
@@ -65,10 +65,6 @@ public final class ReadSession {
   /** Returns a reader whose length covers every flush that returned before this call. */
   public CompletableFuture<FileReader> openReader(String path) {
     return queryFile(path, CompletableFuture::completedFuture);
-  }
-
-  public CompletableFuture<FileReader> openReader(long fileId) {
-    return openReader(LocateBlocksRequest.newBuilder().setFileId(fileId));
   }
 
   /**
@@ -119,6 +115,7 @@ public final class ReadSession {
             context,
             LocateBlocksRequest.newBuilder()
                 .setFileId(file.getFileId())
+                .setKnownPath(file.getPath())
                 .setTruncationCount(file.getTruncationCount())
                 .setOffset(file.getSealedLength())
                 .setLengthOnly(true))
@@ -152,7 +149,7 @@ public final class ReadSession {
     context.transfers().close();
   }
 
-  private CompletableFuture<FileReader> openReader(LocateBlocksRequest.Builder request) {
+  public CompletableFuture<FileReader> openReader(LocateBlocksRequest.Builder request) {
     return BlockMap.load(context, request)
         .thenCompose(
             blocks ->

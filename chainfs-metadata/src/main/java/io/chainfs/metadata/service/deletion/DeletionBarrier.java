@@ -1,11 +1,14 @@
 package io.chainfs.metadata.service.deletion;
 
+import com.google.protobuf.Message;
 import io.chainfs.metadata.rpc.ResponseScope;
 import io.chainfs.metadata.state.MetadataState;
 import io.chainfs.metadata.state.deletion.UnfencedDeletions;
 import io.chainfs.metadata.state.namespace.FilePath;
 import io.chainfs.protocol.ChainFsException;
+import io.chainfs.protocol.message.CallId;
 import io.chainfs.protocol.message.ErrorCode;
+import io.chainfs.protocol.message.PathCondition;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -53,12 +56,28 @@ public final class DeletionBarrier {
       ids.addAll(deletions.getIds());
     }
     paths.forEach(path -> ids.addAll(deletions.findOverlappingIds(path, scope.depth())));
+    List<FilePath> conditionPaths = parsePaths(listConditionPaths(request));
+    conditionPaths.forEach(path -> ids.addAll(deletions.findOverlappingIds(path, 0)));
     // Without a path, one unreachable chain would otherwise stop every creation.
-    if (absent || scope.success() == ResponseScope.Success.CONFIRMS_DELETION) {
+    if (absent
+        || (error != null && !conditionPaths.isEmpty())
+        || scope.success() == ResponseScope.Success.CONFIRMS_DELETION) {
       ids.addAll(deletions.getIdsWithUnknownPath());
     }
     return CompletableFuture.allOf(
         ids.stream().map(fencer::awaitFence).toArray(CompletableFuture<?>[]::new));
+  }
+
+  /** A precondition shows as much as a status of its path. Every mutation can have some. */
+  private static List<String> listConditionPaths(Object request) {
+    if (!(request instanceof Message message)) {
+      return List.of();
+    }
+    return message.getAllFields().values().stream()
+        .filter(CallId.class::isInstance)
+        .flatMap(call -> ((CallId) call).getPreconditionsList().stream())
+        .map(PathCondition::getPath)
+        .toList();
   }
 
   private static List<FilePath> parsePaths(List<String> texts) {

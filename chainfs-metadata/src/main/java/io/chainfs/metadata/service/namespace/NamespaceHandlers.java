@@ -19,6 +19,7 @@ import io.chainfs.metadata.service.runtime.ServiceSettings;
 import io.chainfs.metadata.state.MetadataState;
 import io.chainfs.metadata.state.block.Standbys;
 import io.chainfs.metadata.state.namespace.Permissions;
+import io.chainfs.metadata.state.query.FileBlockReader;
 import io.chainfs.metadata.state.query.NamespaceReader;
 import io.chainfs.metadata.state.query.SnapshotListing;
 import io.chainfs.metadata.state.store.FeatureLevel;
@@ -67,6 +68,7 @@ public final class NamespaceHandlers {
   private final ChainMemberVerifier memberVerifier;
   private final TruncationDelay truncationDelay;
   private final long defaultBlockSize;
+  private final HandleSigner handleSigner = new HandleSigner();
   private @Nullable BlockTokens tokens;
 
   public NamespaceHandlers(ServingLoopContext context, MetadataState state, LeaderServices leader) {
@@ -288,11 +290,31 @@ public final class NamespaceHandlers {
   private CompletableFuture<LocateBlocksResponse> locateBlocks(
       PeerIdentity peer, LocateBlocksRequest request) {
     return queryBatcher
-        .submitQuery(() -> runQuery(state.getBlockReader()::findBlocks, peer, request))
+        .submitQuery(() -> runQuery(this::findBlocks, peer, request))
         .thenApply(
             page ->
                 page.createResponse(
-                    leader::isDegraded, block -> createToken(block, request.getLengthOnly())));
+                    leader::isDegraded, block -> createToken(block, request.getLengthOnly())))
+        .thenApply(response -> request.getLengthOnly() ? response : addHandle(peer, response));
+  }
+
+  private FileBlockReader.BlockPage findBlocks(Caller caller, LocateBlocksRequest request)
+      throws ChainFsException {
+    boolean signed =
+        handleSigner.isValid(
+            state.getSummary(),
+            caller.getUser(),
+            request.getFileId(),
+            request.getHandleSignature());
+    return state.getBlockReader().findBlocks(caller, request, signed);
+  }
+
+  private LocateBlocksResponse addHandle(PeerIdentity peer, LocateBlocksResponse response) {
+    return response.toBuilder()
+        .setHandleSignature(
+            handleSigner.createSignature(
+                state.getSummary(), peer.name(), response.getFile().getFileId()))
+        .build();
   }
 
   static <Q, R> CompletableFuture<R> runQuery(Query<Q, R> query, PeerIdentity peer, Q request) {
@@ -448,11 +470,17 @@ public final class NamespaceHandlers {
   }
 
   private CompletableFuture<Empty> deletePath(PeerIdentity peer, DeleteRequest request) {
-    boolean useTrash = request.getUseTrash() && !isTrashDisabled();
-    Command command =
-        createCommand(peer, request.getCall())
-            .setDelete(request.toBuilder().clearCall().setUseTrash(useTrash))
-            .build();
+    DeleteRequest.Builder delete = request.toBuilder().clearCall();
+    if (isTrashDisabled()) {
+      delete.clearUseTrash().clearTrashIfWritten();
+    } else if (request.getTrashIfWritten()
+        && !FeatureLevel.of(state.getSummary()).trashesWrittenFiles()) {
+      delete
+          .clearTrashIfWritten()
+          .setUseTrash(
+              request.getUseTrash() || state.getReader().containsWriter(request.getPath()));
+    }
+    Command command = createCommand(peer, request.getCall()).setDelete(delete).build();
     RequestClass requestClass = request.getRecursive() ? RequestClass.BULK : RequestClass.NAMESPACE;
     CompletableFuture<CommandResult> applied =
         request.getRecursive() && command.getCaller().getRestricted()

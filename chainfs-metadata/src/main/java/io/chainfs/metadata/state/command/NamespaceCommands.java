@@ -46,6 +46,9 @@ public final class NamespaceCommands {
   /** The owner can always create entries in an implicitly created ancestor. */
   private static final int ANCESTOR_MODE_BITS = 0300;
 
+  /** The deleted parents of a restored entry may have been all that kept it private. */
+  private static final int RESTORED_PARENT_MODE = 0700;
+
   private final Tables tables;
   private final Namespace namespace;
   private final WriterCommands writers;
@@ -308,7 +311,8 @@ public final class NamespaceCommands {
     if (tables.leases.getTree().containsInode(entry.getFileId())) {
       tables.unfencedDeletions.addDeletion(entry.getFileId(), resolved.path());
     }
-    if (request.getUseTrash()) {
+    if (request.getUseTrash()
+        || (request.getTrashIfWritten() && containsWriter(tables, entry.inode()))) {
       trash.moveToTrash(resolved, caller.getUser(), /* expired= */ false, timeMillis);
       return CommandResult.getDefaultInstance();
     }
@@ -324,10 +328,20 @@ public final class NamespaceCommands {
     return CommandResult.newBuilder().setDeletedFileId(entry.getFileId()).build();
   }
 
+  /** Returns whether a writer is active, suspended or appending at or below {@code inode}. */
+  public static boolean containsWriter(Tables tables, Inode inode) {
+    return tables.leases.getTree().containsInode(inode.getFileId())
+        || tables.counters.isSuspended(inode);
+  }
+
   public void restoreEntry(Caller caller, RestoreTrashRequest request, long timeMillis)
       throws ChainFsException {
     FilePath originalPath = FilePath.parse(request.getPath());
     TrashRecord record = tables.trash.requireEntry(caller, originalPath, request.getTrashId());
+    boolean guarded = tables.counters.getFeatureLevel().guardsTrashRestores();
+    if (guarded && request.getTrashId() == 0) {
+      trash.checkNotSuperseded(caller, originalPath, record);
+    }
     ResolvedPath source = requireNonNull(namespace.findPath(record.getFileId()));
     Inode inode = source.getLastEntry().inode();
     ResolvedPath destination = namespace.resolvePath(caller, request.getDestination());
@@ -342,7 +356,10 @@ public final class NamespaceCommands {
 
     tables.trash.removeEntry(record);
     namespace.removeEntry(source.getLastEntry());
-    int parentMode = Permissions.deriveParentMode(ancestor.inode().getMode(), inode.getMode());
+    int parentMode =
+        guarded
+            ? RESTORED_PARENT_MODE
+            : Permissions.deriveParentMode(ancestor.inode().getMode(), inode.getMode());
     DirectoryEntry parent = createAncestors(caller, destination, ancestor, parentMode, timeMillis);
     DirectoryEntry restored =
         namespace.linkChild(parent, destination.path().getLastName(), inode, timeMillis);
@@ -386,6 +403,10 @@ public final class NamespaceCommands {
       inode.getObjectBuilder().clearHeaders().addAllHeaders(request.getObject().getHeadersList());
     }
     Permissions.checkSetAttributes(caller, entry.inode(), request, resolved.path());
+    if (tables.counters.getFeatureLevel().restrictsExplicitTimes()) {
+      Permissions.checkExplicitTimes(
+          caller, entry.inode(), inode.build(), resolved.path(), timeMillis);
+    }
     // An earlier modification time makes retention delete the file.
     if (tables.counters.getFeatureLevel().protectsFilesFromRetention()
         && !entry.isDirectory()

@@ -281,6 +281,9 @@ public final class RecoveryCommands {
     OpenFile.Builder builder = file.toBuilder().setRecoveryStamp(stamp).clearBlockIds();
     if (file.getRecoveryStamp() == 0) {
       builder.setLeaseEpoch(stamp);
+      if (tables.counters.getFeatureLevel().recordsFencedEpochs()) {
+        builder.setFencedLeaseEpoch(file.getLeaseEpoch());
+      }
     }
     StateSummary summary = tables.counters.getSummary();
     boolean restored =

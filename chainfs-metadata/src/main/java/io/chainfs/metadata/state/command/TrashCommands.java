@@ -4,16 +4,21 @@ import static java.util.Objects.requireNonNull;
 
 import io.chainfs.metadata.message.Caller;
 import io.chainfs.metadata.message.ExpireTrashCommand;
+import io.chainfs.metadata.message.Inode;
 import io.chainfs.metadata.message.SnapshotScope;
 import io.chainfs.metadata.message.TrashRecord;
 import io.chainfs.metadata.state.deletion.TrashTable;
 import io.chainfs.metadata.state.namespace.DirectoryEntry;
+import io.chainfs.metadata.state.namespace.FilePath;
 import io.chainfs.metadata.state.namespace.Namespace;
 import io.chainfs.metadata.state.namespace.ResolvedPath;
 import io.chainfs.protocol.ChainFsException;
+import io.chainfs.protocol.message.ErrorCode;
 import io.chainfs.protocol.message.PurgeTrashResponse;
 import io.chainfs.protocol.message.TrashInfo;
 import io.chainfs.protocol.message.TrashSelection;
+import java.util.List;
+import java.util.Locale;
 
 /**
  * Moves entries to the trash and purges them. An inode in the trash has no parent, so no path
@@ -56,6 +61,46 @@ public final class TrashCommands {
                     .setSealedLength(tables.usage.getUsage(entry.inode()).getSealedLength())
                     .setExpired(expired))
             .build());
+  }
+
+  /**
+   * Refuses {@code entry} as the latest deletion of {@code path} if a later version of that path
+   * was deleted with an ancestor, or if too many later deletions of ancestors exist to exclude
+   * that.
+   */
+  void checkNotSuperseded(Caller caller, FilePath path, TrashRecord entry) throws ChainFsException {
+    long trashId = entry.getInfo().getTrashId();
+    int remainingCount = TrashTable.PAGE_SIZE;
+    for (int depth = path.getDepth() - 1; depth > 0; depth--) {
+      FilePath ancestor = new FilePath(path.names().subList(0, depth));
+      for (TrashRecord later :
+          tables.trash.listLaterEntries(caller, ancestor, trashId, remainingCount)) {
+        if (--remainingCount == 0
+            || containsPath(later.getFileId(), path.names().subList(depth, path.getDepth()))) {
+          throw new ChainFsException(
+              ErrorCode.FILE_NOT_FOUND,
+              String.format(
+                  Locale.ROOT,
+                  "the latest version of %s is no entry of the trash; its ancestor %s can be restored as a whole with trashId=%d, and an earlier version with trashId=%d",
+                  path,
+                  ancestor,
+                  later.getInfo().getTrashId(),
+                  trashId));
+        }
+      }
+    }
+  }
+
+  private boolean containsPath(long directoryId, List<String> names) {
+    long fileId = directoryId;
+    for (String name : names) {
+      Inode child = namespace.findChild(fileId, name);
+      if (child == null) {
+        return false;
+      }
+      fileId = child.getFileId();
+    }
+    return true;
   }
 
   public PurgeTrashResponse purgeEntries(Caller caller, TrashSelection selection)

@@ -120,6 +120,14 @@ public final class TrashTable {
     return rows.isEmpty() ? null : rows.get(0).value();
   }
 
+  /** Lists up to {@code limit} entries of exactly {@code path} that follow {@code trashId}. */
+  public List<TrashRecord> listLaterEntries(Caller caller, FilePath path, long trashId, int limit) {
+    Key prefix = createPrefix(getScope(caller), path + "\0");
+    return records.scan(Table.TRASH_INDEX, prefix, appendTrashId(prefix, trashId), limit).stream()
+        .map(RecordStore.Row::value)
+        .toList();
+  }
+
   private static String getScope(Caller caller) {
     return caller.getRestricted() ? caller.getUser() : ALL_USERS;
   }

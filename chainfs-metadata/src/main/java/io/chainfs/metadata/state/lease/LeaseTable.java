@@ -285,11 +285,16 @@ public final class LeaseTable {
         || Stream.concat(
                 Stream.ofNullable(findWriter(inode.getFileId())),
                 listStagedFiles(resolved).stream())
-            .anyMatch(file -> file.getLeaseEpoch() > maxStamp)) {
+            .anyMatch(file -> getWriterEpoch(file) > maxStamp)) {
       throw new ChainFsException(
           ErrorCode.PRECONDITION_FAILED,
           "another writer has opened " + resolved.path() + " after maxStamp=" + maxStamp);
     }
+  }
+
+  /** A lease recovery has its own epoch, but is no writer. */
+  private static long getWriterEpoch(OpenFile file) {
+    return file.getFencedLeaseEpoch() == 0 ? file.getLeaseEpoch() : file.getFencedLeaseEpoch();
   }
 
   /** Returns the file, which must be closed and grant {@code access} to the caller. */

@@ -127,10 +127,11 @@ public final class Namespace {
   }
 
   /** Applies the same checks as a lookup by path, because file IDs are guessable. */
-  public ResolvedPath resolveFileId(Caller caller, long fileId) throws ChainFsException {
+  public ResolvedPath resolveFileId(Caller caller, long fileId, boolean includeTrash)
+      throws ChainFsException {
     ResolvedPath resolved = findPath(fileId);
     String subject = "fileId=" + fileId;
-    if (resolved == null || resolved.isInTrash()) {
+    if (resolved == null || (resolved.isInTrash() && !includeTrash)) {
       throw new ChainFsException(FILE_NOT_FOUND, "no such file: " + subject);
     }
     for (DirectoryEntry ancestor : resolved.entries().subList(0, resolved.getExistingDepth())) {

@@ -9,6 +9,7 @@ import io.chainfs.protocol.ChainFsException;
 import io.chainfs.protocol.Role;
 import io.chainfs.protocol.message.SetAttributesRequest;
 import io.chainfs.transport.PeerIdentity;
+import java.time.Duration;
 import java.util.Locale;
 
 /**
@@ -17,13 +18,14 @@ import java.util.Locale;
  * <p>Besides execute access to all ancestors, an operation needs:
  *
  * <ul>
- *   <li>Read, also by file ID: read access. List and usage: read and execute access.
+ *   <li>Read: read access. By file ID, also ownership, a signed handle, or the names that the
+ *       caller cannot list. List and usage: read and execute access.
  *   <li>Create, delete, rename: write access to the parents. The sticky bit applies.
  *   <li>Append, truncate, overwrite, recovery of another user's lease: write access to the file.
  *   <li>Concat: write access to the target, and the access to read and delete the sources.
  *   <li>Recursive delete, or a move below a stricter retention rule: the access of {@code rm -r}.
- *   <li>Set times: ownership or write access. Backdating a file below a retention rule also needs
- *       the access to delete it.
+ *   <li>Set times: ownership, or write access for the current time. Backdating a file below a
+ *       retention rule also needs the access to delete it.
  *   <li>Set mode or group: ownership, and membership of the new group.
  *   <li>Restore from the trash: being the entry's user, and write access to the new parent.
  *   <li>Set owner, quota or retention: the role ADMIN.
@@ -35,6 +37,9 @@ public final class Permissions {
   public static final int EXECUTE = 1;
 
   private static final int STICKY_BIT = 01000;
+
+  /** Covers the offset of a client's clock, and the retries of its call. */
+  private static final long CURRENT_TIME_TOLERANCE_MILLIS = Duration.ofMinutes(5).toMillis();
 
   private Permissions() {}
 
@@ -130,6 +135,25 @@ public final class Permissions {
         && !caller.getGroupsList().contains(request.getGroup())) {
       throw createDenial(caller, path, "is not a member of group=" + request.getGroup());
     }
+  }
+
+  /** As in POSIX, only the owner may set a time other than the current one. */
+  public static void checkExplicitTimes(
+      Caller caller, Inode stored, Inode changed, FilePath path, long timeMillis)
+      throws ChainFsException {
+    if (!hasOwnerPrivileges(caller, stored)
+        && (isExplicitTime(
+                stored.getModificationTimeMillis(), changed.getModificationTimeMillis(), timeMillis)
+            || isExplicitTime(
+                stored.getAccessTimeMillis(), changed.getAccessTimeMillis(), timeMillis))) {
+      throw createDenial(caller, path, "is not the owner, and can set only the current time");
+    }
+  }
+
+  private static boolean isExplicitTime(long storedMillis, long newMillis, long nowMillis) {
+    return newMillis != storedMillis
+        && (newMillis < nowMillis - CURRENT_TIME_TOLERANCE_MILLIS
+            || newMillis > nowMillis + CURRENT_TIME_TOLERANCE_MILLIS);
   }
 
   public static ChainFsException createDenial(Caller caller, Object path, String reason) {

@@ -58,6 +58,12 @@ public final class FileBlockReader {
   }
 
   public BlockPage findBlocks(Caller caller, LocateBlocksRequest request) throws ChainFsException {
+    return findBlocks(caller, request, /* signed= */ false);
+  }
+
+  /** {@code signed} states that the request has a valid handle for its file ID and the caller. */
+  public BlockPage findBlocks(Caller caller, LocateBlocksRequest request, boolean signed)
+      throws ChainFsException {
     int pageSize = NamespaceReader.getPageSize(request.getLimit());
     Arguments.checkRange("offset", request.getOffset(), 0, Long.MAX_VALUE);
     SnapshotPath saved =
@@ -65,17 +71,30 @@ public final class FileBlockReader {
             ? snapshots.resolvePath(caller, request.getPath())
             : snapshots.resolveFileId(caller, request.getFileId());
     if (saved != null) {
+      if (!signed && !isReachable(caller, request, saved.resolved())) {
+        throw createLookupDenial(caller, request);
+      }
       return findSnapshotBlocks(caller, request, saved);
     }
     if (request.getLengthOnly() && namespaceReader.isPathDenied(caller, request.getFileId())) {
-      throw new ChainFsException(
-          FILE_NOT_FOUND, "no such open file: fileId=" + request.getFileId());
+      throw createAbsentWriterError(request);
     }
-    ResolvedPath resolved =
+    ResolvedPath found =
         request.getFileId() == 0
             ? tables.namespace.resolvePath(caller, request.getPath())
-            : hideUnlistableNames(
-                caller, tables.namespace.resolveFileId(caller, request.getFileId()));
+            : tables.namespace.resolveFileId(
+                caller, request.getFileId(), signed && request.getReadTrash());
+    boolean reachable = signed || isReachable(caller, request, found);
+    if (!reachable && !request.getLengthOnly()) {
+      throw createLookupDenial(caller, request);
+    }
+    // A status or a usage asks by ID for the length of an open file, and starts again if it is
+    // gone.
+    if (!reachable && tables.leases.findWriter(request.getFileId()) == null) {
+      throw createAbsentWriterError(request);
+    }
+    ResolvedPath resolved =
+        request.getFileId() == 0 ? found : hideUnlistableNames(caller, request, found);
     Inode file =
         request.getLengthOnly()
             ? resolved.requireFile().inode()
@@ -95,7 +114,13 @@ public final class FileBlockReader {
         extents.addAll(openExtents);
       }
     }
-    FileInfo info = namespaceReader.createFileInfo(resolved.path().toString(), file);
+    // The path must not report a deletion whose writer may not be fenced yet.
+    FileInfo info =
+        namespaceReader.createFileInfo(
+            found.isInTrash() ? request.getKnownPath() : resolved.path().toString(), file);
+    if (!reachable) {
+      info = omitAttributes(info);
+    }
     if (file.hasObject() && !request.getLengthOnly()) {
       info = info.toBuilder().setObject(file.getObject()).build();
     }
@@ -107,7 +132,9 @@ public final class FileBlockReader {
   private BlockPage findSnapshotBlocks(
       Caller caller, LocateBlocksRequest request, SnapshotPath saved) throws ChainFsException {
     ResolvedPath resolved =
-        request.getFileId() == 0 ? saved.resolved() : hideUnlistableNames(caller, saved.resolved());
+        request.getFileId() == 0
+            ? saved.resolved()
+            : hideUnlistableNames(caller, request, saved.resolved());
     Inode file = requireReadableFile(caller, resolved);
     checkTruncationCount(request, resolved);
     int pageSize = NamespaceReader.getPageSize(request.getLimit());
@@ -291,23 +318,66 @@ public final class FileBlockReader {
     return file == null ? List.of() : tables.blocks.getOpenBlocks(file);
   }
 
-  /** File IDs are guessable, so a lookup by ID must not reveal what a listing would not. */
-  private static ResolvedPath hideUnlistableNames(Caller caller, ResolvedPath resolved) {
-    List<String> names = new ArrayList<>(resolved.path().names());
-    boolean hidden = false;
+  /**
+   * File IDs are guessable, so a lookup by ID reaches only the caller's own files, and those whose
+   * names the caller either can list or has supplied.
+   */
+  private boolean isReachable(Caller caller, LocateBlocksRequest request, ResolvedPath resolved) {
+    if (request.getFileId() == 0
+        || !caller.getRestricted()
+        || !tables.counters.getFeatureLevel().requiresFileHandles()
+        || resolved.getLastEntry().inode().getOwner().equals(caller.getUser())) {
+      return true;
+    }
+    return countVisibleNames(caller, request, resolved) == resolved.path().getDepth();
+  }
+
+  /** Counts the leading names that are in a listable directory, or in the request's known path. */
+  private static int countVisibleNames(
+      Caller caller, LocateBlocksRequest request, ResolvedPath resolved) {
+    List<String> names = resolved.path().names();
+    List<String> knownNames =
+        Stream.of(request.getKnownPath().split("/", -1)).filter(name -> !name.isEmpty()).toList();
     for (int depth = 0; depth < names.size(); depth++) {
-      try {
-        Permissions.checkAccess(
-            caller,
-            resolved.entries().get(depth).inode(),
-            Permissions.READ | Permissions.EXECUTE,
-            "");
-      } catch (ChainFsException denial) {
-        hidden = true;
+      boolean known = depth < knownNames.size() && knownNames.get(depth).equals(names.get(depth));
+      if (!known
+          && Permissions.getMissingAccess(
+                  caller, resolved.entries().get(depth).inode(), Permissions.READ)
+              != 0) {
+        return depth;
       }
-      if (hidden) {
-        names.set(depth, "fileId=" + resolved.entries().get(depth + 1).getFileId());
-      }
+    }
+    return names.size();
+  }
+
+  private static ChainFsException createLookupDenial(Caller caller, LocateBlocksRequest request) {
+    return Permissions.createDenial(
+        caller,
+        "fileId=" + request.getFileId(),
+        "cannot list a directory above the file, and must open it by its path");
+  }
+
+  private static ChainFsException createAbsentWriterError(LocateBlocksRequest request) {
+    return new ChainFsException(FILE_NOT_FOUND, "no such open file: fileId=" + request.getFileId());
+  }
+
+  /** Keeps what the usage of an ancestor reports about an open file. */
+  private static FileInfo omitAttributes(FileInfo file) {
+    return FileInfo.newBuilder()
+        .setPath(file.getPath())
+        .setFileId(file.getFileId())
+        .setOpen(file.getOpen())
+        .setSealedLength(file.getSealedLength())
+        .setTruncationCount(file.getTruncationCount())
+        .build();
+  }
+
+  /** File IDs are guessable, so a lookup by ID must not reveal what a listing would not. */
+  private static ResolvedPath hideUnlistableNames(
+      Caller caller, LocateBlocksRequest request, ResolvedPath resolved) {
+    List<String> names = new ArrayList<>(resolved.path().names());
+    for (int depth = countVisibleNames(caller, request, resolved); depth < names.size(); depth++) {
+      names.set(depth, "fileId=" + resolved.entries().get(depth + 1).getFileId());
     }
     return new ResolvedPath(new FilePath(names), resolved.entries());
   }

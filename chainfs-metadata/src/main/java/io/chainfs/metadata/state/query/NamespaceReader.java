@@ -7,6 +7,7 @@ import static java.util.Objects.requireNonNull;
 import io.chainfs.metadata.message.Caller;
 import io.chainfs.metadata.message.Inode;
 import io.chainfs.metadata.message.TrashRecord;
+import io.chainfs.metadata.state.command.NamespaceCommands;
 import io.chainfs.metadata.state.command.Tables;
 import io.chainfs.metadata.state.deletion.TrashTable;
 import io.chainfs.metadata.state.namespace.DirectoryEntry;
@@ -85,7 +86,7 @@ public final class NamespaceReader {
       return false;
     }
     try {
-      tables.namespace.resolveFileId(caller, fileId);
+      tables.namespace.resolveFileId(caller, fileId, /* includeTrash= */ false);
       return false;
     } catch (ChainFsException e) {
       return e.getCode() == PERMISSION_DENIED;
@@ -107,6 +108,17 @@ public final class NamespaceReader {
     return record.getInfo().toBuilder()
         .setSealedLength(tables.usage.getUsage(inode).getSealedLength())
         .build();
+  }
+
+  /** Returns false for an invalid or absent path. */
+  public boolean containsWriter(String path) {
+    try {
+      return NamespaceCommands.containsWriter(
+          tables,
+          tables.namespace.resolvePath(Caller.getDefaultInstance(), path).requireEntry().inode());
+    } catch (ChainFsException e) {
+      return false;
+    }
   }
 
   public boolean hasTrash() {

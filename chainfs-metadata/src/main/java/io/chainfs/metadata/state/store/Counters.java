@@ -259,6 +259,9 @@ public final class Counters {
           ErrorCode.INVALID_ARGUMENT,
           "a concurrent rotation of the token key has superseded this one");
     }
+    if (getFeatureLevel().requiresFileHandles()) {
+      summary.setPreviousTokenKey(summary.getTokenKey());
+    }
     summary
         .setClusterUuid(ClusterIdentity.getUuid(getSummary()))
         .setTokenKey(key)

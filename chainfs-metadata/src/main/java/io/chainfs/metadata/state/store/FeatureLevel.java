@@ -48,6 +48,7 @@ public enum FeatureLevel {
       case APPEND_STAGED, EXPIRE_EVENTS, SET_STANDBY, UPDATE_REPLICATION -> LEVEL_5;
       case CHANGE_OBJECT, EXPIRE_UPLOADS, CREATE_ACCESS_KEY, DELETE_ACCESS_KEY -> LEVEL_5;
       case CREATE_SNAPSHOT, DELETE_SNAPSHOT, SET_SNAPSHOT_SCHEDULE -> LEVEL_5;
+      case DELETE -> command.getDelete().getTrashIfWritten() ? LEVEL_6 : LEVEL_1;
       case APPEND -> command.getAppend().hasMaxStamp() ? LEVEL_5 : LEVEL_1;
       case START_RECOVERY -> command.getStartRecovery().hasMaxStamp() ? LEVEL_5 : LEVEL_1;
       default -> LEVEL_1;
@@ -212,6 +213,31 @@ public enum FeatureLevel {
   /** The tombstone of a removed node has its address and directories. */
   public boolean recordsVacatedLocations() {
     return isAtLeast(LEVEL_5);
+  }
+
+  /** A lookup by file ID needs a signed handle or the path, and a key rotation keeps handles. */
+  public boolean requiresFileHandles() {
+    return isAtLeast(LEVEL_6);
+  }
+
+  /** Write access without ownership only permits setting the times to the current time. */
+  public boolean restrictsExplicitTimes() {
+    return isAtLeast(LEVEL_6);
+  }
+
+  /** A restore from the trash creates private parents, and refuses a superseded version. */
+  public boolean guardsTrashRestores() {
+    return isAtLeast(LEVEL_6);
+  }
+
+  /** A lease recovery sets {@code OpenFile.fenced_lease_epoch}. */
+  public boolean recordsFencedEpochs() {
+    return isAtLeast(LEVEL_6);
+  }
+
+  /** A deletion honors {@code DeleteRequest.trash_if_written}. */
+  public boolean trashesWrittenFiles() {
+    return isAtLeast(LEVEL_6);
   }
 
   /** An inode stores {@code SetAttributesRequest.origin_tag}. */
