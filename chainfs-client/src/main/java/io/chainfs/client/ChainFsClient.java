@@ -17,6 +17,7 @@ import io.chainfs.protocol.message.SetAttributesRequest;
 import io.chainfs.protocol.message.WatchRequest;
 import io.chainfs.transport.EventLoop;
 import io.chainfs.transport.Network;
+import io.chainfs.transport.TransportSettings;
 import io.chainfs.transport.rpc.ClusterLocator;
 import io.chainfs.transport.rpc.PinnedNetwork;
 import java.io.Closeable;
@@ -48,6 +49,7 @@ public final class ChainFsClient implements Closeable {
 
   private final EventLoop loop;
   private final String uri;
+  private final Settings settings;
   private final AsyncClient client;
   private final Duration metadataTimeout;
   private final AtomicInteger knownFeatureLevel;
@@ -56,6 +58,7 @@ public final class ChainFsClient implements Closeable {
 
   private ChainFsClient(String uri, PinnedNetwork network, Settings settings) {
     this.uri = uri;
+    this.settings = settings;
     loop = network.getEventLoop();
     client = ClientRuntime.getInstance().createClient(network, settings);
     metadataTimeout = settings.get(ClientSettings.METADATA_TIMEOUT);
@@ -67,6 +70,7 @@ public final class ChainFsClient implements Closeable {
   private ChainFsClient(ChainFsClient parent, List<Precondition> preconditions) {
     this.preconditions = preconditions;
     uri = parent.uri;
+    settings = parent.settings;
     loop = parent.loop;
     client = parent.client.withPreconditions(preconditions);
     metadataTimeout = parent.metadataTimeout;
@@ -591,6 +595,19 @@ public final class ChainFsClient implements Closeable {
 
   public ChainFsTrash getTrash() {
     return new ChainFsTrash(loop, client);
+  }
+
+  /** Not part of the API. */
+  public LeaseControl getLeaseControl() {
+    return new LeaseControl(client);
+  }
+
+  /** Returns the subject of this client's certificate, if it uses TLS. Not part of the API. */
+  public Optional<String> findSubject() {
+    String delegatedSubject = settings.get(TransportSettings.DELEGATED_SUBJECT);
+    return delegatedSubject.isEmpty()
+        ? ClientRuntime.getInstance().findCertificateSubject(settings)
+        : Optional.of(delegatedSubject);
   }
 
   /** Not part of the API. */

@@ -169,6 +169,10 @@ public final class ChainFsOutputStream extends OutputStream {
     writer.abort();
   }
 
+  FileWriter getWriter() {
+    return writer;
+  }
+
   private void closeIfRequested() {
     if (closeRequested && writeLock.tryLock()) {
       try {

@@ -12,6 +12,7 @@ import io.chainfs.protocol.message.CreateRequest;
 import io.chainfs.protocol.message.ErrorCode;
 import io.chainfs.protocol.message.OpenWriterResponse;
 import io.chainfs.protocol.message.RecoverLeaseRequest;
+import io.chainfs.protocol.message.WriterHandle;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -115,6 +116,37 @@ record ResumableWriters(AsyncClient client, Duration recoveryTimeout) {
     return client
         .mutate(method, call -> request.setCall(call).build())
         .thenCompose(client.getWriteSession()::openWriter);
+  }
+
+  /** Shortens a closed file and takes its lease. */
+  CompletableFuture<FileWriter> truncateFile(String path, String writerId, long length) {
+    return truncateFile(createRequest(path, writerId).setTruncatedLength(length));
+  }
+
+  /** Shortens the file of a writer that has closed its blocks and kept {@code lease}. */
+  CompletableFuture<FileWriter> truncateFile(WriterHandle lease, String writerId, long length) {
+    return truncateFile(createRequest("", writerId).setOwnLease(lease).setTruncatedLength(length));
+  }
+
+  /** Each step frees a bounded number of blocks, and the lease lasts from the first on. */
+  private CompletableFuture<FileWriter> truncateFile(AppendRequest.Builder request) {
+    return client
+        .mutate(
+            NamespaceMethods.APPEND,
+            // The lease identifies the file, whose path may change between the steps.
+            call ->
+                request
+                    .setCall(
+                        request.hasOwnLease()
+                            ? call.toBuilder().clearPreconditions().build()
+                            : call)
+                    .build())
+        .thenCompose(
+            file ->
+                file.getFile().getSealedLength() > request.getTruncatedLength()
+                    ? truncateFile(
+                        file.getHandle(), request.getWriterId(), request.getTruncatedLength())
+                    : client.getWriteSession().openWriter(file));
   }
 
   CompletableFuture<FileWriter> createFile(String path, CreateOptions options, String writerId) {

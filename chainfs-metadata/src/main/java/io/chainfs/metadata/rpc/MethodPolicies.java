@@ -72,7 +72,11 @@ public final class MethodPolicies {
           declareNamespaceMethod(NamespaceMethods.GET_STATE_VERSION, NONE, withoutPath()),
           declareNamespaceMethod(NamespaceMethods.DISCARD, NONE, withoutPath()),
           declareNamespaceMethod(
-              NamespaceMethods.APPEND, COMMAND, forSubtree(AppendRequest::getPath)),
+              NamespaceMethods.APPEND,
+              COMMAND,
+              forSubtrees(
+                  (AppendRequest request) ->
+                      request.getPath().isEmpty() ? List.of() : List.of(request.getPath()))),
           declareNamespaceMethod(
               NamespaceMethods.RESUME, COMMAND, forSubtree(AppendRequest::getPath)),
           declareNamespaceMethod(NamespaceMethods.ALLOCATE_PIPELINE, NONE, withoutPath()),

@@ -13,6 +13,7 @@ import io.chainfs.protocol.message.WriterHandle;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -57,6 +58,8 @@ final class BlockSequence {
   private long stallStartNanos;
   private volatile long maxStreamAckOffset;
   private volatile boolean suspending;
+  private volatile boolean keepingLease;
+  private volatile @Nullable Long modificationTimeMillis;
 
   BlockSequence(
       WriteContext context, OpenWriterResponse file, WriteBuffer buffer, Listener listener) {
@@ -76,6 +79,16 @@ final class BlockSequence {
   /** Makes the close a suspension. Thread-safe. */
   void markSuspending() {
     suspending = true;
+  }
+
+  /** Thread-safe. */
+  void markKeepingLease() {
+    keepingLease = true;
+  }
+
+  /** Thread-safe. */
+  void setModificationTimeMillis(long timeMillis) {
+    modificationTimeMillis = timeMillis;
   }
 
   /** Completes when the file is closed or the writer has failed. */
@@ -276,7 +289,8 @@ final class BlockSequence {
   private CompletableFuture<Empty> closeFile(CommitRequest.Builder request) {
     closeRequested = true;
     long length = demand.sendLength;
-    return sendCommit(request.setCloseFile(true).setFileLength(length))
+    Optional.ofNullable(modificationTimeMillis).ifPresent(request::setModificationTimeMillis);
+    return sendCommit(request.setCloseFile(true).setKeepLease(keepingLease).setFileLength(length))
         .whenComplete(
             (response, error) -> {
               closeRequested = error == null;

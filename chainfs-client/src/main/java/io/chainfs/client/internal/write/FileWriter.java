@@ -21,6 +21,7 @@ import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -50,6 +51,8 @@ public final class FileWriter {
   private final EventLoop loop;
   private final long maxStalledSeconds;
   private final long writerStartOffset;
+  private final long initialCapacity;
+  private final Function<WriterHandle, CompletableFuture<?>> leaseRenewer;
   private final WakeupQueue wakeups;
   private final AtomicInteger sessionLoad;
   private final WriteBuffer buffer;
@@ -92,7 +95,10 @@ public final class FileWriter {
       WriteContext context,
       OpenWriterResponse file,
       WakeupQueue wakeups,
-      AtomicInteger sessionLoad) {
+      AtomicInteger sessionLoad,
+      Function<WriterHandle, CompletableFuture<?>> leaseRenewer) {
+    this.leaseRenewer = leaseRenewer;
+    initialCapacity = file.getPipeline().getCapacity();
     this.wakeups = wakeups;
     this.sessionLoad = sessionLoad;
     loop = context.loop();
@@ -214,6 +220,33 @@ public final class FileWriter {
   /** Tells followers at the close that a resume may follow. Thread-safe. */
   public void markSuspending() {
     blocks.markSuspending();
+  }
+
+  /** Makes the close end only the blocks, so that the lease can be replaced. Thread-safe. */
+  public void markKeepingLease() {
+    blocks.markKeepingLease();
+  }
+
+  /** Sets {@code CommitRequest.modification_time_millis} of the close. Thread-safe. */
+  public void setModificationTimeMillis(long timeMillis) {
+    blocks.setModificationTimeMillis(timeMillis);
+  }
+
+  /** Renews the lease, and fails the stream if it is lost. Must run on the event loop. */
+  public CompletableFuture<?> renewLease() {
+    return leaseRenewer.apply(getHandle());
+  }
+
+  /** Returns the error that has ended the stream, if any. */
+  public @Nullable ChainFsException getFailure() {
+    synchronized (buffer) {
+      return failure;
+    }
+  }
+
+  /** Returns the capacity of the block that came with the lease, or 0 if none could be added. */
+  public long getInitialCapacity() {
+    return initialCapacity;
   }
 
   /** Returns the result of {@link #close} without requesting it. */

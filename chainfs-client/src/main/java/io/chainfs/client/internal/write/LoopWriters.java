@@ -18,6 +18,7 @@ import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 
@@ -78,7 +79,7 @@ final class LoopWriters {
   }
 
   FileWriter openWriter(OpenWriterResponse file) {
-    FileWriter writer = new FileWriter(context, file, wakeups, load);
+    FileWriter writer = new FileWriter(context, file, wakeups, load, this::renewLease);
     openFiles.put(file.getHandle(), writer);
     writer.whenLeaseEnds().whenComplete((ended, error) -> removeFile(file.getHandle()));
     Duration interval =
@@ -148,31 +149,39 @@ final class LoopWriters {
     renewalScheduled = false;
     List<WriterHandle> handles = List.copyOf(openFiles.keySet());
     for (int start = 0; start < handles.size(); start += Limits.MAX_PAGE_ENTRIES) {
-      List<WriterHandle> page =
-          handles.subList(start, Math.min(handles.size(), start + Limits.MAX_PAGE_ENTRIES));
       // A failed renewal needs no handling: the next one starts when this one times out.
-      context
-          .metadata()
-          .call(
-              NamespaceMethods.RENEW_LEASES,
-              RenewLeasesRequest.newBuilder()
-                  .addAllHandles(page)
-                  .addAllStatistics(
-                      page.stream()
-                          .map(
-                              handle ->
-                                  requireNonNull(openFiles.get(handle)).collectFlushStatistics())
-                          .toList())
-                  .setHost(hostName.get())
-                  .build(),
-              renewalInterval)
-          .thenAccept(
-              response -> {
-                keepMetadataConnection(response.getKeepConnection());
-                response.getLostHandlesList().forEach(this::handleLostLease);
-              });
+      renewPage(handles.subList(start, Math.min(handles.size(), start + Limits.MAX_PAGE_ENTRIES)));
     }
     scheduleTimers();
+  }
+
+  private CompletableFuture<?> renewLease(WriterHandle handle) {
+    return openFiles.containsKey(handle)
+        ? renewPage(List.of(handle))
+        : CompletableFuture.completedFuture(null);
+  }
+
+  private CompletableFuture<?> renewPage(List<WriterHandle> page) {
+    return context
+        .metadata()
+        .call(
+            NamespaceMethods.RENEW_LEASES,
+            RenewLeasesRequest.newBuilder()
+                .addAllHandles(page)
+                .addAllStatistics(
+                    page.stream()
+                        .map(
+                            handle ->
+                                requireNonNull(openFiles.get(handle)).collectFlushStatistics())
+                        .toList())
+                .setHost(hostName.get())
+                .build(),
+            renewalInterval)
+        .thenAccept(
+            response -> {
+              keepMetadataConnection(response.getKeepConnection());
+              response.getLostHandlesList().forEach(this::handleLostLease);
+            });
   }
 
   private void handleLostLease(WriterHandle handle) {

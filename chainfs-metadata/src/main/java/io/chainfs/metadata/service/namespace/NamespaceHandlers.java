@@ -106,10 +106,7 @@ public final class NamespaceHandlers {
             proposeCommand(
                 createCommand(peer, request.getCall())
                     .setDiscard(request.toBuilder().clearCall())));
-    context.register(
-        NamespaceMethods.APPEND,
-        (peer, request) ->
-            openWriter(createCommand(peer, request.getCall()).setAppend(planAppend(request))));
+    context.register(NamespaceMethods.APPEND, this::appendFile);
     context.register(
         NamespaceMethods.APPEND_STAGED,
         (peer, request) ->
@@ -341,6 +338,18 @@ public final class NamespaceHandlers {
     return create;
   }
 
+  private CompletableFuture<OpenWriterResponse> appendFile(
+      PeerIdentity peer, AppendRequest request) {
+    AppendCommand.Builder append = planAppend(request);
+    if (request.hasTruncatedLength()) {
+      append.setTruncatedLength(request.getTruncatedLength());
+      if (request.hasOwnLease()) {
+        append.setOwnLease(request.getOwnLease());
+      }
+    }
+    return openWriter(createCommand(peer, request.getCall()).setAppend(append));
+  }
+
   private AppendCommand.Builder planAppend(AppendRequest request) {
     AppendCommand.Builder append = AppendCommand.newBuilder();
     if (request.hasMaxStamp()) {
@@ -372,7 +381,9 @@ public final class NamespaceHandlers {
             result ->
                 command.hasCreate() || command.hasCreateStaged()
                     ? CompletableFuture.completedFuture(result)
-                    : truncationDelay.delayExtension(result))
+                    : command.getAppend().hasTruncatedLength()
+                        ? truncationDelay.delayTruncation(result)
+                        : truncationDelay.delayExtension(result))
         .thenApply(
             result -> {
               OpenWriterResponse.Builder response = result.getWriter().toBuilder();

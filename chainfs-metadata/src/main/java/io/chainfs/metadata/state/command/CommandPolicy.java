@@ -44,7 +44,10 @@ public record CommandPolicy(
               TreeChange.ADDS_OWN_ENTRY,
               command.getCreateDirectories().getPath());
       case PUBLISH -> describePath("Publish", TreeChange.ANY, command.getPublish().getPath());
-      case APPEND -> describePath("Append", TreeChange.NONE, command.getAppend().getPath());
+      case APPEND ->
+          command.getAppend().hasOwnLease()
+              ? WITHOUT_PATH
+              : describePath("Append", TreeChange.NONE, command.getAppend().getPath());
       case APPEND_STAGED ->
           describePath("AppendStaged", TreeChange.NONE, command.getAppendStaged().getPath());
       case RESUME -> describePath("Append", TreeChange.NONE, command.getResume().getPath());

@@ -164,6 +164,10 @@ public final class NamespaceCommands {
   }
 
   public OpenWriterResponse appendFile(Command command, long timeMillis) throws ChainFsException {
+    if (command.getAppend().hasTruncatedLength()
+        && tables.counters.getFeatureLevel().truncatesUnderLease()) {
+      return new LeasedTruncations(tables, writers).truncateFile(command, timeMillis);
+    }
     AppendCommand append = command.hasResume() ? command.getResume() : command.getAppend();
     ResolvedPath resolved = namespace.resolvePath(command.getCaller(), append.getPath());
     String writerId = tables.writerRecords.acceptWriterId(append.getWriterId());
@@ -286,7 +290,10 @@ public final class NamespaceCommands {
     namespace.unlinkChild(sourceParent, entry, timeMillis);
     DirectoryEntry moved =
         namespace.linkChild(
-            destinationParent, destination.path().getLastName(), entry.inode(), timeMillis);
+            destinationParent,
+            destination.path().getLastName(),
+            tables.counters.recordChange(entry.inode(), timeMillis),
+            timeMillis);
     if (tables.leases.getTree().updateParent(entry.getFileId())) {
       tables.unfencedDeletions.recordMovedInode(source);
     }
@@ -362,7 +369,11 @@ public final class NamespaceCommands {
             : Permissions.deriveParentMode(ancestor.inode().getMode(), inode.getMode());
     DirectoryEntry parent = createAncestors(caller, destination, ancestor, parentMode, timeMillis);
     DirectoryEntry restored =
-        namespace.linkChild(parent, destination.path().getLastName(), inode, timeMillis);
+        namespace.linkChild(
+            parent,
+            destination.path().getLastName(),
+            tables.counters.recordChange(inode, timeMillis),
+            timeMillis);
     tables.leases.getTree().updateParent(inode.getFileId());
     tables.leases.attachStagedFiles(restored);
     tables.usage.countMove(source, destination);
@@ -414,7 +425,7 @@ public final class NamespaceCommands {
         && tables.retention.findEffectiveRule(resolved) != null) {
       resolved.checkUnlink(caller);
     }
-    namespace.updateInode(entry, inode.build());
+    namespace.updateInode(entry, tables.counters.recordChange(inode.build(), timeMillis));
     tables.events.recordPermissions(resolved, inode.build(), timeMillis);
   }
 

@@ -23,6 +23,7 @@ import io.chainfs.metadata.state.namespace.DirectoryEntry;
 import io.chainfs.metadata.state.namespace.FilePath;
 import io.chainfs.metadata.state.namespace.Namespace;
 import io.chainfs.metadata.state.store.Arguments;
+import io.chainfs.metadata.state.store.FeatureLevel;
 import io.chainfs.protocol.ChainFsException;
 import io.chainfs.protocol.Limits;
 import io.chainfs.protocol.message.AllocatePipelineRequest;
@@ -221,8 +222,15 @@ public final class WriterCommands {
       blocks.updateBlock(committed);
       tables.notifications.add(listener -> listener.onPipelineCommitted(committed));
     }
-    if (request.getCloseFile()) {
+    FeatureLevel level = tables.counters.getFeatureLevel();
+    if (request.getCloseFile() && request.getKeepLease() && level.truncatesUnderLease()) {
+      remainingBlockIds.forEach(blocks::removeBlock);
+      setOpenBlocks(file, List.of());
+    } else if (request.getCloseFile()) {
       closeFile(file, remainingBlockIds, request.getSuspend(), timeMillis);
+      if (request.hasModificationTimeMillis() && level.recordsChangeTimes()) {
+        storeWriteTime(tables.getEntry(file), inode, request, timeMillis);
+      }
     } else if (seal) {
       setOpenBlocks(
           file, continuations.dropPending(file, open).getBlockIdsList().stream().skip(1).toList());
@@ -276,6 +284,27 @@ public final class WriterCommands {
       tables.leases.removeFile(file.getFileId());
       tables.events.recordChange(EVENT_CLOSE, file.getFileId(), timeMillis);
     }
+  }
+
+  /**
+   * Replaces the time of a close by that of the last write. The change time is that of the close,
+   * because the bytes may have become visible only then.
+   */
+  private void storeWriteTime(
+      DirectoryEntry closed, Inode previous, CommitRequest request, long timeMillis) {
+    Inode.Builder file = closed.inode().toBuilder().setChangeTimeMillis(timeMillis);
+    long previousMillis = previous.getModificationTimeMillis();
+    if (request.getModificationTimeMillis() != 0) {
+      file.setModificationTimeMillis(
+          Math.min(timeMillis, Math.max(previousMillis, request.getModificationTimeMillis())));
+    } else {
+      file.setModificationTimeMillis(previousMillis)
+          .setExplicitModificationTime(previous.getExplicitModificationTime());
+      if (file.getSealedLength() == previous.getSealedLength()) {
+        file.setChangeTimeMillis(previous.getChangeTimeMillis());
+      }
+    }
+    tables.namespace.updateInode(closed, file.build());
   }
 
   /** Returns the block as the commit leaves it, without storing it. */

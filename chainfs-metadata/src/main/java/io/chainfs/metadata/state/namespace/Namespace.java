@@ -75,6 +75,7 @@ public final class Namespace {
         .setOriginTag(inode.getOriginTag())
         .setBlockSize(inode.getBlockSize())
         .setModificationTimeMillis(inode.getModificationTimeMillis())
+        .setChangeTimeMillis(inode.getChangeTimeMillis())
         .setAccessTimeMillis(inode.getAccessTimeMillis())
         .setOwner(inode.getOwner())
         .setGroup(inode.getGroup())
@@ -270,6 +271,7 @@ public final class Namespace {
         current.toBuilder()
             .setChildCount(current.getChildCount() + delta)
             .setModificationTimeMillis(timeMillis)
+            .clearChangeTimeMillis()
             .build());
   }
 

@@ -299,7 +299,14 @@ public final class Counters {
     if (recordsFileAges()) {
       file.setModificationElapsedMillis(getElapsedMillis()).clearExplicitModificationTime();
     }
-    return file.setModificationTimeMillis(timeMillis);
+    return file.setModificationTimeMillis(timeMillis).clearChangeTimeMillis();
+  }
+
+  /** Returns {@code inode} after a change of its name or attributes. */
+  public Inode recordChange(Inode inode, long timeMillis) {
+    return getFeatureLevel().recordsChangeTimes()
+        ? inode.toBuilder().setChangeTimeMillis(timeMillis).build()
+        : inode;
   }
 
   public FeatureLevel getFeatureLevel() {

@@ -41,15 +41,28 @@ public enum FeatureLevel {
 
   /** Omits what levels 2 to 4 have added, because no leader serves below level 4. */
   public static FeatureLevel getRequiredLevel(Command command) {
-    if (command.getCall().getPreconditionsCount() > 0) {
-      return LEVEL_5;
-    }
+    FeatureLevel level = getOperationLevel(command);
+    return command.getCall().getPreconditionsCount() > 0 && !level.isAtLeast(LEVEL_5)
+        ? LEVEL_5
+        : level;
+  }
+
+  private static FeatureLevel getOperationLevel(Command command) {
     return switch (command.getOperationCase()) {
       case APPEND_STAGED, EXPIRE_EVENTS, SET_STANDBY, UPDATE_REPLICATION -> LEVEL_5;
       case CHANGE_OBJECT, EXPIRE_UPLOADS, CREATE_ACCESS_KEY, DELETE_ACCESS_KEY -> LEVEL_5;
       case CREATE_SNAPSHOT, DELETE_SNAPSHOT, SET_SNAPSHOT_SCHEDULE -> LEVEL_5;
       case DELETE -> command.getDelete().getTrashIfWritten() ? LEVEL_6 : LEVEL_1;
-      case APPEND -> command.getAppend().hasMaxStamp() ? LEVEL_5 : LEVEL_1;
+      case APPEND -> {
+        if (command.getAppend().hasTruncatedLength()) {
+          yield LEVEL_6;
+        }
+        yield command.getAppend().hasMaxStamp() ? LEVEL_5 : LEVEL_1;
+      }
+      case COMMIT ->
+          command.getCommit().getKeepLease() || command.getCommit().hasModificationTimeMillis()
+              ? LEVEL_6
+              : LEVEL_1;
       case START_RECOVERY -> command.getStartRecovery().hasMaxStamp() ? LEVEL_5 : LEVEL_1;
       default -> LEVEL_1;
     };
@@ -283,6 +296,16 @@ public enum FeatureLevel {
   /** The digest omits the text of a cached error, so that releases may word it differently. */
   public boolean hashesOnlyErrorCodes() {
     return isAtLeast(LEVEL_5);
+  }
+
+  /** An append can truncate its file, and a close can keep its lease for that. */
+  public boolean truncatesUnderLease() {
+    return isAtLeast(LEVEL_6);
+  }
+
+  /** An inode has a change time, and a close can store the time of the last write. */
+  public boolean recordsChangeTimes() {
+    return isAtLeast(LEVEL_6);
   }
 
   public boolean allowsSnapshots() {
