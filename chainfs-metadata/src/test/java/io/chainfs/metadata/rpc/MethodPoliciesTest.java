@@ -24,8 +24,9 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
 class MethodPoliciesTest {
+  /** A {@code known_path} only proves access, and is never resolved. */
   private static final Pattern PATH_FIELD_NAME =
-      Pattern.compile("(.*_)?(paths?|sources?|destination|target)");
+      Pattern.compile("(?!known_path)(.*_)?(paths?|sources?|destination|target)");
 
   static List<Named<RpcMethod<?, ?>>> listMethods() throws IllegalAccessException {
     List<Named<RpcMethod<?, ?>>> methods = new ArrayList<>();

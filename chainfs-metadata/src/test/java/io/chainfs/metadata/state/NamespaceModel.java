@@ -109,7 +109,11 @@ final class NamespaceModel {
 
   boolean restoreFromTrash(String path) {
     int index = trash.stream().map(NavigableMap::firstKey).toList().indexOf(path);
-    if (index < 0 || entries.containsKey(path) || !createDirectories(getParent(path))) {
+    // A later deletion of an ancestor may contain a newer version.
+    if (index < 0
+        || trash.subList(0, index).stream().anyMatch(later -> later.containsKey(path))
+        || entries.containsKey(path)
+        || !createDirectories(getParent(path))) {
       return false;
     }
     entries.putAll(trash.remove(index));

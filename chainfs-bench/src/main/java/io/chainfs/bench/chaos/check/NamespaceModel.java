@@ -175,8 +175,13 @@ record NamespaceModel(Map<String, Inode> inodes, List<TrashEntry> trash) {
 
   private Transition restoreSubtree(String root, int parentMode) {
     int index = trash.stream().map(TrashEntry::getRoot).toList().indexOf(root);
-    if (index < 0 || inodes.containsKey(root)) {
-      return refuseCall(index < 0 ? ErrorCode.FILE_NOT_FOUND : ErrorCode.FILE_ALREADY_EXISTS);
+    // A later deletion of an ancestor may contain a newer version.
+    if (index < 0
+        || trash.subList(0, index).stream().anyMatch(later -> later.subtree().containsKey(root))) {
+      return refuseCall(ErrorCode.FILE_NOT_FOUND);
+    }
+    if (inodes.containsKey(root)) {
+      return refuseCall(ErrorCode.FILE_ALREADY_EXISTS);
     }
     List<TrashEntry> newTrash = new ArrayList<>(trash);
     return addSubtree(root, newTrash.remove(index).subtree(), parentMode, newTrash);

@@ -9,7 +9,10 @@ import java.util.random.RandomGenerator;
 
 /** Generates the random namespace calls of the fault test and of the simulator. */
 public final class NamespaceCalls {
-  /** All entries in a tree of content operations have this mode, which restored parents inherit. */
+  /**
+   * All entries in a tree of content operations have this mode, as do the parents that a restore
+   * creates.
+   */
   public static final int OWNER_MODE = 0700;
 
   /**
