@@ -646,6 +646,10 @@ public final class ChainFsClient implements Closeable {
         .map(Instant::toEpochMilli)
         .ifPresent(request::setAccessTimeMillis);
     Optional.ofNullable(attributes.originTag()).ifPresent(request::setOriginTag);
+    if (attributes.originId() != null) {
+      checkFeatureLevel(6);
+      request.setOriginId(attributes.originId());
+    }
     Map<String, String> headers = attributes.objectHeaders();
     if (headers != null) {
       ObjectAttributes.Builder object = request.getObjectBuilder();

@@ -1,27 +1,34 @@
 package io.chainfs.client;
 
 import io.chainfs.protocol.ChainFsException;
+import io.chainfs.protocol.NamespaceMethods;
 import io.chainfs.protocol.ObjectMethods;
 import io.chainfs.protocol.message.AccessKey;
 import io.chainfs.protocol.message.AccessKeyRequest;
 import io.chainfs.protocol.message.ChangeObjectRequest;
 import io.chainfs.protocol.message.CreateAccessKeyRequest;
+import io.chainfs.protocol.message.ErrorCode;
 import io.chainfs.protocol.message.FileInfo;
 import io.chainfs.protocol.message.ListDirectoryResponse;
 import io.chainfs.protocol.message.ListObjectsRequest;
+import io.chainfs.protocol.message.PathRequest;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * The calls of the S3 endpoint, which object.proto documents. Thread-safe.
+ * The calls of the S3 endpoint, which object.proto documents, and of a mirror. Thread-safe.
  *
  * <p>This class is not part of the API. It is public only for the gateway and the command line.
  */
 public final class ChainFsObjects {
+  private static final Set<ErrorCode> ABSENCE_CODES =
+      Set.of(ErrorCode.FILE_NOT_FOUND, ErrorCode.IS_A_DIRECTORY, ErrorCode.PERMISSION_DENIED);
+
   private final AsyncClient client;
 
   ChainFsObjects(AsyncClient client) {
@@ -40,6 +47,25 @@ public final class ChainFsObjects {
         .getHeadersList()
         .forEach(header -> headers.put(header.getName(), header.getValue()));
     return headers;
+  }
+
+  /** Returns the metadata of an entry, which for a directory includes its S3 attributes. */
+  public FileInfo getFile(String path) throws IOException {
+    PathRequest request = PathRequest.newBuilder().setPath(path).build();
+    return LoopCalls.callCancelable(
+        client, scope -> scope.call(NamespaceMethods.GET_STATUS, request));
+  }
+
+  /** Looks the files up concurrently, and omits the absent and the unreadable ones. */
+  public List<FileInfo> findFiles(List<FileHandle> handles) throws IOException {
+    return LoopCalls.callCancelable(
+        client,
+        scope -> {
+          List<CompletableFuture<Optional<FileInfo>>> files =
+              handles.stream().map(handle -> findFile(scope, handle)).toList();
+          return CompletableFuture.allOf(files.toArray(CompletableFuture<?>[]::new))
+              .thenApply(done -> files.stream().flatMap(file -> file.join().stream()).toList());
+        });
   }
 
   /** The sealed length of an open file in the result includes its flushed bytes. */
@@ -91,6 +117,20 @@ public final class ChainFsObjects {
         client,
         scope ->
             scope.mutate(ObjectMethods.DELETE_ACCESS_KEY, call -> request.setCall(call).build()));
+  }
+
+  private static CompletableFuture<Optional<FileInfo>> findFile(
+      AsyncClient scope, FileHandle handle) {
+    return scope
+        .call(
+            NamespaceMethods.LOCATE_BLOCKS,
+            handle.createRequest().setLimit(1).setSupportsContinuations(true).build())
+        .thenApply(response -> Optional.of(response.getFile()))
+        .exceptionallyCompose(
+            error ->
+                ABSENCE_CODES.contains(ChainFsException.from(error).getCode())
+                    ? CompletableFuture.completedFuture(Optional.empty())
+                    : CompletableFuture.failedFuture(error));
   }
 
   private static CompletableFuture<FileInfo> startChange(

@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param originTag see {@link FileStatus#originTag}
  * @param objectHeaders what the S3 endpoint sends with a file, by lowercase name
+ * @param originId the value by which {@code chainfs sync} finds an original; needs feature level 6
  */
 public record FileAttributes(
     @Nullable String owner,
@@ -18,7 +19,19 @@ public record FileAttributes(
     @Nullable Instant modificationTime,
     @Nullable Instant accessTime,
     @Nullable Long originTag,
-    @Nullable Map<String, String> objectHeaders) {
+    @Nullable Map<String, String> objectHeaders,
+    @Nullable Long originId) {
+  public FileAttributes(
+      @Nullable String owner,
+      @Nullable String group,
+      @Nullable Integer mode,
+      @Nullable Instant modificationTime,
+      @Nullable Instant accessTime,
+      @Nullable Long originTag,
+      @Nullable Map<String, String> objectHeaders) {
+    this(owner, group, mode, modificationTime, accessTime, originTag, objectHeaders, null);
+  }
+
   public FileAttributes(
       @Nullable String owner,
       @Nullable String group,

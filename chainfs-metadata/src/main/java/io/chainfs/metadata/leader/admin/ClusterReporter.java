@@ -75,6 +75,7 @@ public final class ClusterReporter {
         .setClusterUuid(context.getClusterUuid())
         .setLeaderAddress(context.getLeaderAddress())
         .addAllMemberAddresses(context.getMemberAddresses())
+        .setTimeMillis(context.getEventLoop().currentTimeMillis())
         .setDefaultBlockSize(defaultBlockSize)
         .setTrashRetentionMillis(
             context.getSettings().get(ServiceSettings.TRASH_RETENTION).toMillis())

@@ -406,6 +406,9 @@ public final class NamespaceCommands {
     if (request.hasOriginTag() && tables.counters.getFeatureLevel().recordsOriginTags()) {
       inode.setOriginTag(request.getOriginTag());
     }
+    if (request.hasOriginId() && tables.counters.getFeatureLevel().recordsOriginIds()) {
+      inode.setOriginId(request.getOriginId());
+    }
     if (request.hasObject()
         && tables.counters.getFeatureLevel().recordsOriginTags()
         && !entry.isDirectory()

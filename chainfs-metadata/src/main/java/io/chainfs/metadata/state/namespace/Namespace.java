@@ -73,6 +73,7 @@ public final class Namespace {
         .setSuspended(!open && counters.isSuspended(inode))
         .setTruncationCount(counters.getTruncationCount(inode))
         .setOriginTag(inode.getOriginTag())
+        .setOriginId(inode.getOriginId())
         .setBlockSize(inode.getBlockSize())
         .setModificationTimeMillis(inode.getModificationTimeMillis())
         .setChangeTimeMillis(inode.getChangeTimeMillis())

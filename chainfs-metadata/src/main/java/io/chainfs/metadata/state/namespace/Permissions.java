@@ -122,6 +122,7 @@ public final class Permissions {
           || request.hasOwner()
           || request.hasGroup()
           || request.hasOriginTag()
+          || request.hasOriginId()
           || request.hasObject()) {
         throw createDenial(caller, path, "is not the owner");
       }

@@ -49,11 +49,16 @@ public final class NamespaceReader {
   public FileInfo getStatus(Caller caller, String path) throws ChainFsException {
     SnapshotPath saved = snapshots.resolvePath(caller, path);
     if (saved != null) {
-      return SnapshotReader.createFileInfo(
-          tables, saved.snapshot(), saved.resolved().path().formatSnapshotPath(), saved.getInode());
+      String savedPath = saved.resolved().path().formatSnapshotPath();
+      return HeaderDigests.addDigestAndKey(
+          caller,
+          saved.getInode(),
+          SnapshotReader.createFileInfo(tables, saved.snapshot(), savedPath, saved.getInode()));
     }
     ResolvedPath resolved = tables.namespace.resolvePath(caller, path);
-    return createFileInfo(resolved.path().toString(), resolved.requireEntry().inode());
+    Inode inode = resolved.requireEntry().inode();
+    return HeaderDigests.addDigestAndKey(
+        caller, inode, createFileInfo(resolved.path().toString(), inode));
   }
 
   /** Lists the live tree or the trash. See {@link SnapshotReader#startListing}. */
@@ -77,7 +82,11 @@ public final class NamespaceReader {
     }
     children.stream()
         .limit(pageSize)
-        .forEach(child -> response.addEntries(createFileInfo(child.name(), child.inode())));
+        .forEach(
+            child ->
+                response.addEntries(
+                    HeaderDigests.addDigest(
+                        caller, child.inode(), createFileInfo(child.name(), child.inode()))));
     return response.build();
   }
 

@@ -1,5 +1,6 @@
 package io.chainfs.metadata.state.query;
 
+import io.chainfs.metadata.message.Caller;
 import io.chainfs.metadata.message.Inode;
 import io.chainfs.metadata.message.SnapshotRecord;
 import io.chainfs.metadata.state.command.Tables;
@@ -26,6 +27,7 @@ public final class SnapshotListing {
   private static final int STEP_ROW_COUNT = 1024;
 
   private final Tables tables;
+  private final Caller caller;
   private final SnapshotPath directory;
   private final int pageSize;
   private final boolean firstPage;
@@ -34,8 +36,10 @@ public final class SnapshotListing {
   private Key lastKey;
   private int rowLimit;
 
-  SnapshotListing(Tables tables, SnapshotPath directory, String startAfter, int pageSize) {
+  SnapshotListing(
+      Tables tables, Caller caller, SnapshotPath directory, String startAfter, int pageSize) {
     this.tables = tables;
+    this.caller = caller;
     this.directory = directory;
     this.pageSize = pageSize;
     firstPage = startAfter.isEmpty();
@@ -69,9 +73,10 @@ public final class SnapshotListing {
         VersionedTable.ENTRIES.scanRows(
             tables.records, lastKey, prefix.getPrefixEnd(), snapshot.getSnapshotId(), rowLimit);
     for (RecordStore.Row<Inode> row : page.rows()) {
-      entries.add(
+      FileInfo entry =
           SnapshotReader.createFileInfo(
-              tables, snapshot, row.key().getTextAfter(prefix), row.value()));
+              tables, snapshot, row.key().getTextAfter(prefix), row.value());
+      entries.add(HeaderDigests.addDigest(caller, row.value(), entry));
     }
     if (page.lastKey() == null) {
       return true;

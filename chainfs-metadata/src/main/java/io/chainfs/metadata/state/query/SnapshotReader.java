@@ -104,7 +104,7 @@ public final class SnapshotReader {
     // A NUL would sort among the versions of the name before it. No name lies between the two.
     String startAfter = request.getStartAfter().split("\0", -1)[0];
     return new SnapshotListing(
-        tables, path, startAfter, NamespaceReader.getPageSize(request.getLimit()));
+        tables, caller, path, startAfter, NamespaceReader.getPageSize(request.getLimit()));
   }
 
   /** Returns null for a path of the live tree. */
@@ -190,6 +190,10 @@ public final class SnapshotReader {
     if (snapshot != null) {
       info.setLiveFileId(inode.getFileId());
       info.setFileId(snapshot.getFileIdBase() + tables.counters.getFileIdIndex(inode.getFileId()));
+      if (inode.getOpenExtentsCount() > 0) {
+        // No flush advances a file's time, so a copy with that time could expire at once.
+        info.setHasOpenExtents(true).setModificationTimeMillis(snapshot.getCreationTimeMillis());
+      }
     }
     return info.clearSuspended().build();
   }

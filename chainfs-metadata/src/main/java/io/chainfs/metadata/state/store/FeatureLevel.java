@@ -52,6 +52,7 @@ public enum FeatureLevel {
       case APPEND_STAGED, EXPIRE_EVENTS, SET_STANDBY, UPDATE_REPLICATION -> LEVEL_5;
       case CHANGE_OBJECT, EXPIRE_UPLOADS, CREATE_ACCESS_KEY, DELETE_ACCESS_KEY -> LEVEL_5;
       case CREATE_SNAPSHOT, DELETE_SNAPSHOT, SET_SNAPSHOT_SCHEDULE -> LEVEL_5;
+      case SET_ATTRIBUTES -> command.getSetAttributes().hasOriginId() ? LEVEL_6 : LEVEL_1;
       case DELETE -> command.getDelete().getTrashIfWritten() ? LEVEL_6 : LEVEL_1;
       case APPEND -> {
         if (command.getAppend().hasTruncatedLength()) {
@@ -256,6 +257,11 @@ public enum FeatureLevel {
   /** An inode stores {@code SetAttributesRequest.origin_tag}. */
   public boolean recordsOriginTags() {
     return isAtLeast(LEVEL_5);
+  }
+
+  /** An inode stores {@code SetAttributesRequest.origin_id}. */
+  public boolean recordsOriginIds() {
+    return isAtLeast(LEVEL_6);
   }
 
   /** The index row of a sealed block's valid replica has the block's length. */

@@ -69,6 +69,8 @@ public final class SnapshotModel {
     long previousId = state.getSummary().getLastSnapshotId();
     CommandResult result = applier.get();
     if (state.getSummary().getLastSnapshotId() != previousId) {
+      long timeMillis = getCreationTimeMillis(state, command.getCreateSnapshot());
+      copy.replaceAll((path, entry) -> setTimeOfOpenFile(entry, timeMillis));
       assertThat(copies.put(requireNonNull(name), copy)).isNull();
     }
     if (command.hasDeleteSnapshot() || command.getCreateSnapshot().hasScheduledTimeMillis()) {
@@ -79,6 +81,30 @@ public final class SnapshotModel {
     }
     assertThat(state.getSummary().getSnapshotCount()).isEqualTo(copies.size());
     return result;
+  }
+
+  private static long getCreationTimeMillis(MetadataState state, CreateSnapshotCommand create)
+      throws ChainFsException {
+    return state
+        .getReader()
+        .getSnapshots()
+        .listSnapshots(ADMIN, create.getPath())
+        .getSnapshotsList()
+        .stream()
+        .filter(snapshot -> snapshot.getName().equals(create.getName()))
+        .findAny()
+        .orElseThrow()
+        .getCreationTimeMillis();
+  }
+
+  private static Entry setTimeOfOpenFile(Entry entry, long timeMillis) {
+    FileInfo attributes = entry.attributes();
+    return attributes.getHasOpenExtents()
+        ? new Entry(
+            attributes.toBuilder().setModificationTimeMillis(timeMillis).build(),
+            entry.extents(),
+            entry.usage())
+        : entry;
   }
 
   /** Returns the number of compared entries. */
@@ -152,6 +178,7 @@ public final class SnapshotModel {
         file.toBuilder()
             .clearOpen()
             .clearSuspended()
+            .setHasOpenExtents(!file.getDirectory() && usage[0] > file.getSealedLength())
             .setSealedLength(file.getDirectory() ? 0 : usage[0]);
     Entry entry =
         new Entry(getAttributes(closed.build()), extents, Arrays.stream(usage).boxed().toList());
