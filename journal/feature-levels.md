@@ -54,3 +54,11 @@ The launcher of 0.2.0 stored `storage.bulk.disk.percent` in its clusters, so del
 | `audit-rolling-upgrade` from 0.4.0: upgrade, refusals with a member down, rollback, upgrade, finalization and faults | Both followed logs were equal, no gateway request failed, and no digest differed. The history recorders had not started in this run, so the script now waits for them. |
 
 Two regression scripts that began a rolling upgrade from 0.2.0 now begin from 0.4.0: `restarting-old-node-prevents-repair` and `restore-after-upgrade-loses-open-logs`.
+
+## Freezing level 5
+
+Commands from the descriptors rarely complete an upload or promote a standby, because those need a series of matching commands. `RandomWorkload` therefore adds the calls of correct clients
+on a few paths. The logs of 0.5.0 cover 4,812 of the 5,112 lines of `metadata.state` without its query and storage classes, in 864 KB. The recorder reloads the state before every entry,
+because a running member of 0.5.0 could keep a [stale credit](bugs/stale-quota-credit.md).
+
+The lowest served level stays 4. Raising it would make the first leader commit level 5 on data of 0.4.0, and a node of 0.4.0 erases a journal of that level.

@@ -56,7 +56,7 @@ import org.junit.jupiter.params.provider.ValueSource;
  * Opens the killed cluster and the backup that {@code create-upgrade-fixture} got from a release.
  */
 @ParameterizedClass
-@ValueSource(ints = {1, 2, 3, 4})
+@ValueSource(ints = {1, 2, 3, 4, 5})
 @Timeout(300)
 class UpgradeIT {
   private static final Duration TIMEOUT = Duration.ofMinutes(2);
@@ -124,6 +124,9 @@ class UpgradeIT {
       if (formatVersion >= 2) {
         verifyPoliciesAndTrash(client);
       }
+      if (formatVersion >= 5) {
+        verifySnapshot(client);
+      }
       verifyReplacement(client);
       verifyResume(client);
     }
@@ -151,7 +154,7 @@ class UpgradeIT {
 
   @Test
   void gatewayAndAtomicAppendWaitForFinalization() throws IOException {
-    assumeThat(formatVersion).as("the level of the previous release").isEqualTo(4);
+    assumeThat(formatVersion).as("the last level without these features").isEqualTo(4);
     cluster.start();
     CommandRunner runner = new CommandRunner(Map.of("CHAINFS_URI", cluster.getUri().toString()));
     try (ChainFsClient client = connectClient();
@@ -249,6 +252,13 @@ class UpgradeIT {
     try (InputStream input = client.open("/managed/trashed")) {
       assertThat(input.readAllBytes())
           .isEqualTo(Files.readAllBytes(getExpectedFile("/sealed/blocks")));
+    }
+  }
+
+  private void verifySnapshot(ChainFsClient client) throws IOException {
+    try (InputStream input = client.open("/managed/.snapshot/nightly/only-in-snapshot")) {
+      assertThat(input.readAllBytes())
+          .isEqualTo(Files.readAllBytes(getExpectedFile("/sealed/small")));
     }
   }
 

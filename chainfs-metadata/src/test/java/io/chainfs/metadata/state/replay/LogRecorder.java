@@ -2,6 +2,7 @@ package io.chainfs.metadata.state.replay;
 
 import com.google.protobuf.ByteString;
 import io.chainfs.metadata.kv.InMemoryKeyValueStore;
+import io.chainfs.metadata.kv.KeyValueStore;
 import io.chainfs.metadata.kv.KeyValueStore.Mutation;
 import io.chainfs.metadata.message.Command;
 import io.chainfs.metadata.message.CommandResult;
@@ -23,10 +24,12 @@ import java.util.function.Supplier;
  * Records the fixture of {@link RecordedLogReplayTest}. Run it once per release, on the released
  * code, as docs/internals/building.md describes.
  */
-public final class LogRecorder {
+public final class LogRecorder implements CommandLog {
   private static final StateListener NO_LISTENER = new StateListener() {};
   private static final int ENTRIES_PER_LEVEL = 1200;
   private static final int MAX_EQUAL_REFUSALS = 2;
+  private static final int WORKLOAD_COUNT = 40;
+  private static final int STEPS_PER_WORKLOAD = 200;
 
   private final Random random;
   private final CommandGenerator generator;
@@ -49,18 +52,21 @@ public final class LogRecorder {
     List<RecordedLog> logs = new ArrayList<>();
     Map<String, Integer> outcomeCounts = new TreeMap<>();
     int maxLevel = MetadataState.FORMAT_VERSION;
-    for (int firstLevel = 1; firstLevel <= maxLevel; firstLevel++) {
+    // The fixtures of earlier releases cover the earlier levels.
+    for (int firstLevel : List.of(1, maxLevel - 1, maxLevel)) {
       LogRecorder upgraded = new LogRecorder("upgraded from level " + firstLevel, outcomeCounts);
-      for (int level = firstLevel; level <= maxLevel; level++) {
-        upgraded.recordEntries(level);
-      }
+      upgraded.recordEntries(firstLevel);
+      upgraded.recordEntries(maxLevel);
       logs.add(upgraded.log);
-      LogRecorder restored = new LogRecorder("restored at level " + firstLevel, new TreeMap<>());
+      LogRecorder restored = new LogRecorder("restored from level " + firstLevel, new TreeMap<>());
       restored.recordEntries(firstLevel);
       restored.restoreState();
-      restored.recordEntries(firstLevel);
+      restored.recordEntries(maxLevel);
       logs.add(restored.log);
-      logs.add(recordRareCases(firstLevel));
+    }
+    logs.add(recordRareCases(maxLevel));
+    for (int index = 0; index < WORKLOAD_COUNT; index++) {
+      logs.add(recordWorkload(index));
     }
     RecordedLog.writeLogs(Path.of(arguments[0]), logs);
     outcomeCounts.forEach((outcome, count) -> System.out.println(count + "\t" + outcome));
@@ -71,13 +77,40 @@ public final class LogRecorder {
     Supplier<LogEntry.Builder> entries = () -> recorder.createEntry(level).clearElapsedMillis();
     new RareCases(command -> recorder.recordEntry(entries.get().addCommands(command)).get(0))
         .recordCases();
-    if (level == MetadataState.FORMAT_VERSION) {
-      recorder.recordEntry(entries.get().addAllCommands(RareCases.createWideDirectory()));
+    recorder.recordEntry(entries.get().addAllCommands(RareCases.createWideDirectory()));
+    return recorder.log;
+  }
+
+  private static RecordedLog recordWorkload(int index) {
+    LogRecorder recorder = new LogRecorder("workload " + index, new TreeMap<>());
+    RandomWorkload workload = new RandomWorkload(new Random(recorder.random.nextLong()), recorder);
+    for (int step = 0; step < STEPS_PER_WORKLOAD; step++) {
+      if (index % 5 == 0 && step == STEPS_PER_WORKLOAD / 2) {
+        recorder.restoreState();
+      }
+      workload.runStep();
     }
     return recorder.log;
   }
 
+  @Override
+  public CommandResult applyCommand(Command command) {
+    return recordEntry(createEntry(MetadataState.FORMAT_VERSION).addCommands(command)).get(0);
+  }
+
+  @Override
+  public MetadataState getState() {
+    return state;
+  }
+
+  @Override
+  public KeyValueStore getStore() {
+    return store;
+  }
+
+  /** A reloaded state defines the result, whatever a running member keeps in memory. */
   private List<CommandResult> recordEntry(LogEntry.Builder entry) {
+    state = new MetadataState(store, 64);
     List<CommandResult> results =
         state.applyEntry(store.getAppliedIndex() + 1, entry.build(), NO_LISTENER);
     log.steps().add(new RecordedLog.Step(entry.build(), store.getDigest()));

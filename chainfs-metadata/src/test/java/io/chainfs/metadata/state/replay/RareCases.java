@@ -1,6 +1,7 @@
 package io.chainfs.metadata.state.replay;
 
-import com.google.protobuf.TextFormat;
+import static io.chainfs.metadata.state.replay.CommandLog.parseCommand;
+
 import io.chainfs.metadata.message.Command;
 import io.chainfs.metadata.message.CommandResult;
 import io.chainfs.metadata.message.OpenFile;
@@ -39,6 +40,54 @@ final class RareCases {
     recordDeclarations();
     recordAdoption();
     recordReclamationInSteps();
+    recordSnapshotLimits();
+    recordReplicaMove();
+    recordDeferredDeletion();
+  }
+
+  private void recordSnapshotLimits() {
+    applyCommand("create_directories {path: '/scheduled/.snapshot'}");
+    applyCommand("create_snapshot {path: '/scheduled' name: 'refused'}");
+    applyCommand("delete {path: '/scheduled/.snapshot'}");
+    applyCommand(
+        "set_snapshot_schedule {path: '/scheduled' schedule {interval_millis: 1000 keep_count: 1}}");
+    for (int index : List.of(1, 2, 3, 3)) {
+      applyCommand(
+          "create_snapshot {path: '/scheduled' name: 's%d' scheduled_time_millis: %<d}", index);
+    }
+    applyCommand("create_snapshot {path: '/limited' name: 'other'}");
+    applyCommand("rename {source: '/limited' destination: '/scheduled/nested'}");
+    applyCommand("reclaim {}");
+  }
+
+  private void recordReplicaMove() {
+    OpenWriterResponse writer = createFile("/moved");
+    closeFile(writer, 1);
+    long blockId = writer.getPipeline().getBlockId();
+    List<Long> ids =
+        writer.getPipeline().getMembersList().stream().map(ReplicaLocation::getReplicaId).toList();
+    String update = "update_replication {updates {block_id: %d retained_replica_ids: %s %s}}";
+    applyCommand(update, blockId, ids.subList(1, 3), "target_storage_ids: 4");
+    long copyId = ids.get(2) + 1;
+    applyCommand(
+        update,
+        blockId,
+        List.of(ids.get(1), ids.get(2), copyId),
+        "completed_replica_ids: %d removed_replica_ids: %d".formatted(copyId, ids.get(0)));
+  }
+
+  private void recordDeferredDeletion() {
+    OpenWriterResponse writer = createFile("/scheduled/open");
+    commitBlock(writer, 0, writer.getPipeline(), "length: 10");
+    applyCommand(
+        "create_snapshot {path: '/scheduled' name: 'open'"
+            + " open_block_lengths {key: %d value: 4096}}",
+        writer.getPipeline().getBlockId());
+    applyCommand("delete {path: '/scheduled/open'}");
+    for (int storageId = 1; storageId <= 3; storageId++) {
+      applyCommand("declare_lost {storage_id: %d}", storageId);
+      applyCommand("reclaim {}");
+    }
   }
 
   private void recordPermissionRefusals() {
@@ -207,13 +256,5 @@ final class RareCases {
     Command.Builder command = parseCommand(format, values).toBuilder();
     command.getCallBuilder().setClientId("rare").setSequence(++sequence);
     return log.recordCommand(command.build());
-  }
-
-  private static Command parseCommand(String format, Object... values) {
-    try {
-      return TextFormat.parse(String.format(format, values), Command.class);
-    } catch (TextFormat.ParseException e) {
-      throw new IllegalArgumentException(format, e);
-    }
   }
 }

@@ -14,10 +14,11 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /**
@@ -42,14 +43,20 @@ class RecordedLogReplayTest {
   }
 
   static List<RecordedLog> readLogs() throws IOException {
-    return RecordedLog.readLogs(Path.of("src/test/fixtures/logs-0.4.0.gz"));
+    return Stream.concat(readRelease("0.4.0").stream(), readRelease("0.5.0").stream()).toList();
   }
 
-  /** A member of 0.4.0 stops at an operation that it does not know. */
-  @Test
-  void everyOperationThatWasNotRecordedNeedsLevel5() throws IOException {
+  private static List<RecordedLog> readRelease(String version) throws IOException {
+    return RecordedLog.readLogs(Path.of("src/test/fixtures/logs-" + version + ".gz"));
+  }
+
+  /** A member stops at an operation that it does not know. */
+  @ParameterizedTest
+  @CsvSource({"0.4.0, 4", "0.5.0, 5"})
+  void everyOperationThatWasNotRecordedNeedsALaterLevel(String version, int level)
+      throws IOException {
     Set<Command.OperationCase> recorded =
-        readLogs().stream()
+        readRelease(version).stream()
             .flatMap(log -> log.steps().stream())
             .flatMap(step -> step.entry().getCommandsList().stream())
             .map(Command::getOperationCase)
@@ -63,7 +70,7 @@ class RecordedLogReplayTest {
                     .setField(field, Command.getDefaultInstance().getField(field))
                     .build())
         .map(FeatureLevel::getRequiredLevel)
-        .containsOnly(FeatureLevel.LEVEL_5);
+        .allMatch(required -> required.getNumber() > level);
   }
 
   @ParameterizedTest
