@@ -105,6 +105,9 @@ final class ElectionRunner implements AutoCloseable {
     try {
       while (!closed) {
         control.updateConfiguration(node.getRequestHandler()::isAppending);
+        control.checkConfiguration(
+            ((RaftStateMachine) division.getStateMachine()).getAppliedConfigurationIndex(),
+            node.getRequestHandler()::isAppending);
         control.startElectionTimer();
         control.storeVote();
         if (division.getInfo().isCandidate()) {
@@ -127,7 +130,7 @@ final class ElectionRunner implements AutoCloseable {
     }
     if (round.isPreVote()) {
       synchronized (division) {
-        if (!round.isActive()) {
+        if (!round.isActive() || node.getRequestHandler().isAppending()) {
           return;
         }
         round = ElectionRound.startVote(division);
@@ -147,7 +150,11 @@ final class ElectionRunner implements AutoCloseable {
         return vote;
       }
       control.updateConfiguration(node.getRequestHandler()::isAppending);
-      return division.getInfo().isAlive() && division.getInfo().isCandidate() && isEligible()
+      // Until an append has ended, the configuration can be older than the log's.
+      return division.getInfo().isAlive()
+              && division.getInfo().isCandidate()
+              && !node.getRequestHandler().isAppending()
+              && isEligible()
           ? ElectionRound.startPreVote(division)
           : null;
     }

@@ -95,6 +95,9 @@ public final class PeerRequestHandler {
     checkOrder(request.getLeaderTerm(), request.getServerRequest().getCallId());
     AppendEntriesReplyProto reply = callRatis(() -> node.getServer().appendEntries(request));
     if (reply.getResult() == AppendEntriesReplyProto.AppendResult.SUCCESS) {
+      if (request.getEntriesCount() > 0) {
+        node.getElectionControl().registerConfigurations(request.getEntries(0).getIndex());
+      }
       node.recordAcknowledgment(request.getLeaderTerm(), reply.getMatchIndex());
     }
     return reply;

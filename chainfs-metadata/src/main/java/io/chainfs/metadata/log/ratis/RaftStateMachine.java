@@ -39,6 +39,7 @@ final class RaftStateMachine extends BaseStateMachine {
   private final NavigableMap<Long, ByteString> configurations = new ConcurrentSkipListMap<>();
 
   private volatile LongSupplier committedIndexSource = () -> 0;
+  private volatile long appliedConfigurationIndex = Long.MIN_VALUE;
 
   RaftStateMachine(
       RatisLog log,
@@ -65,6 +66,11 @@ final class RaftStateMachine extends BaseStateMachine {
     Map.Entry<Long, ByteString> entry = requireNonNull(configurations.floorEntry(index));
     configurations.headMap(entry.getKey()).clear();
     return entry.getValue();
+  }
+
+  /** Returns the index of the last configuration entry that this instance has applied. */
+  long getAppliedConfigurationIndex() {
+    return appliedConfigurationIndex;
   }
 
   private static ByteString getEntryData(LogEntryProto entry) {
@@ -117,6 +123,7 @@ final class RaftStateMachine extends BaseStateMachine {
             .setConfigurationEntry(configuration)
             .build();
     configurations.put(index, ByteString.copyFrom(entry.toByteArray()));
+    appliedConfigurationIndex = index;
   }
 
   @Override

@@ -23,6 +23,8 @@
  *   <li>Checks no recipient, and acknowledges a repeated entry before its sync: RaftEndpoint
  *       (RandomFaultTest, indirectly).
  *   <li>Assumes that requests arrive in order: PeerRequestHandler (MessageFaultTest).
+ *   <li>Forgets the configurations of a batch that truncates the log: PeerRequestHandler,
+ *       ElectionControl (TruncatedLogTest).
  *   <li>Adopts the voters of a rejected snapshot, and keeps divergent entries: RaftNode restarts
  *       it, and retains more entries (MessageFaultTest, SnapshotTest).
  *   <li>Syncs no directory: LogDirectorySyncer (LogFaultTest).

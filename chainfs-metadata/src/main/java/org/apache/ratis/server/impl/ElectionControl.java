@@ -145,6 +145,43 @@ public final class ElectionControl {
     }
   }
 
+  /**
+   * Registers the log's configurations from {@code startIndex} on, where a batch was appended.
+   * Ratis registers those of the batch before it truncates the log, which removes them again.
+   */
+  public void registerConfigurations(long startIndex) throws IOException {
+    synchronized (server) {
+      for (LogEntryHeader header :
+          listHeaders(Math.max(startIndex, state.getRaftConf().getLogEntryIndex() + 1))) {
+        if (header.getLogEntryBodyCase() == LogEntryProto.LogEntryBodyCase.CONFIGURATIONENTRY) {
+          state.setRaftConf(
+              LogProtoUtils.toRaftConfiguration(state.getLog().get(header.getIndex())));
+        }
+      }
+    }
+  }
+
+  /**
+   * Fails if a stable configuration precedes the applied configuration entry at {@code
+   * appliedIndex}. This member would count the wrong majorities.
+   */
+  public void checkConfiguration(long appliedIndex, BooleanSupplier appending) {
+    if (state.getRaftConf().getLogEntryIndex() >= appliedIndex) {
+      return;
+    }
+    synchronized (server) {
+      // The end of an append changes the configuration, so appending is read first.
+      if (!appending.getAsBoolean()
+          && !server.getInfo().isLeader()
+          && !isConfigurationChanging()
+          && state.getRaftConf().getLogEntryIndex() < appliedIndex) {
+        throw new IllegalStateException(
+            "the voters in memory have configurationIndex=%d, but the log has applied configurationIndex=%d; restart this member"
+                .formatted(state.getRaftConf().getLogEntryIndex(), appliedIndex));
+      }
+    }
+  }
+
   /** Returns the content of the vote file. Repeats a failed write, because Ratis tries once. */
   public RaftStorageMetadata storeVote() throws IOException {
     RaftStorageMetadata vote =
@@ -159,17 +196,9 @@ public final class ElectionControl {
 
   private @Nullable LogEntryProto findEffectiveConfiguration() throws IOException {
     RaftLog log = state.getLog();
-    long startIndex =
-        Math.max(
-            log.getStartIndex(),
-            Math.min(state.getRaftConf().getLogEntryIndex(), log.getLastCommittedIndex() + 1));
     LogEntryHeader[] headers =
-        startIndex < 0 || startIndex >= log.getNextIndex()
-            ? null
-            : log.getEntries(startIndex, log.getNextIndex());
-    if (headers == null) {
-      return null;
-    }
+        listHeaders(
+            Math.min(state.getRaftConf().getLogEntryIndex(), log.getLastCommittedIndex() + 1));
     LogEntryProto newest = null;
     long successorTerm = 0;
     // A leader accepts commands only once the first entry of its term is committed.
@@ -196,6 +225,16 @@ public final class ElectionControl {
       successorTerm = header.getTerm();
     }
     return newest;
+  }
+
+  private LogEntryHeader[] listHeaders(long minIndex) {
+    RaftLog log = state.getLog();
+    long startIndex = Math.max(log.getStartIndex(), minIndex);
+    LogEntryHeader[] headers =
+        startIndex < 0 || startIndex >= log.getNextIndex()
+            ? null
+            : log.getEntries(startIndex, log.getNextIndex());
+    return headers == null ? new LogEntryHeader[0] : headers;
   }
 
   private boolean tryCastVote(RaftPeerId candidateId, long term) throws IOException {
