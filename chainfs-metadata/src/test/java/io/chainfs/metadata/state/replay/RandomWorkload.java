@@ -258,7 +258,7 @@ final class RandomWorkload {
   }
 
   private void disturbWriter(OpenFile file) {
-    long storageId = 1 + random.nextInt(RandomWriters.NODE_COUNT);
+    long storageId = 1L + random.nextInt(RandomWriters.NODE_COUNT);
     BlockRecord block =
         file.getBlockIdsCount() == 0
             ? BlockRecord.getDefaultInstance()
