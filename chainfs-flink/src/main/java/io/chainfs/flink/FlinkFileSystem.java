@@ -27,8 +27,10 @@ final class FlinkFileSystem extends FileSystem {
 
   private final URI uri;
   private final ChainFsClient client;
+  private final boolean ignoreMissingFiles;
 
-  FlinkFileSystem(URI uri, ChainFsClient client) {
+  FlinkFileSystem(URI uri, ChainFsClient client, boolean ignoreMissingFiles) {
+    this.ignoreMissingFiles = ignoreMissingFiles;
     this.uri = uri;
     this.client = client;
   }
@@ -119,19 +121,25 @@ final class FlinkFileSystem extends FileSystem {
         throw e;
       }
       client.recoverLease(path);
+      try {
+        // The writer may have been a live log's.
+        client.getTrash().delete(path, /* recursive= */ false);
+      } catch (PathNotFoundException absence) {
+        // The recovery has discarded a staged file.
+      }
       return client.create(path, options);
     }
   }
 
   @Override
   public RecoverableWriter createRecoverableWriter() {
-    return new FlinkRecoverableWriter(this, client);
+    return new FlinkRecoverableWriter(this, client, ignoreMissingFiles);
   }
 
   @Override
   public boolean delete(Path path, boolean recursive) throws IOException {
     try {
-      client.delete(toClientPath(path), recursive);
+      client.getTrash().deleteUnlessWritten(toClientPath(path), recursive);
       return true;
     } catch (PathNotFoundException e) {
       return false;

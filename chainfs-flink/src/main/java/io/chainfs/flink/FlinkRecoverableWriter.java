@@ -27,6 +27,7 @@ final class FlinkRecoverableWriter implements RecoverableWriter {
 
   private final FlinkFileSystem fileSystem;
   private final ChainFsClient client;
+  private final boolean ignoreMissingFiles;
 
   private final class RenameCommitter implements RecoverableFsDataOutputStream.Committer {
     private final StagedFile file;
@@ -52,14 +53,27 @@ final class FlinkRecoverableWriter implements RecoverableWriter {
             throw e;
           }
         }
-        // An earlier attempt has committed. A consumer may have removed the target since.
-        if (!fileSystem.exists(file.targetPath())) {
-          logger.warn(
-              "Neither stagingPath={} nor targetPath={} exists",
-              file.stagingPath(),
-              file.targetPath());
-        }
+        checkCommitted(e);
       }
+    }
+
+    /** Only the target proves a commit, because a hidden file can also have been deleted. */
+    private void checkCommitted(PathNotFoundException cause) throws IOException {
+      if (fileSystem.exists(file.targetPath())
+          || isInTrash(fileSystem.toClientPath(file.targetPath()))) {
+        return;
+      }
+      String message =
+          "neither stagingPath=%s nor targetPath=%s exists"
+              .formatted(file.stagingPath(), file.targetPath());
+      if (!ignoreMissingFiles) {
+        throw new IOException(
+            message
+                + "; restore the hidden file from the trash, or set %s=true if a consumer has removed the committed file"
+                    .formatted(FlinkFileSystemFactory.IGNORE_MISSING_FILES.key()),
+            cause);
+      }
+      logger.warn("The restore skips a file: {}", message);
     }
 
     @Override
@@ -68,7 +82,9 @@ final class FlinkRecoverableWriter implements RecoverableWriter {
     }
   }
 
-  FlinkRecoverableWriter(FlinkFileSystem fileSystem, ChainFsClient client) {
+  FlinkRecoverableWriter(
+      FlinkFileSystem fileSystem, ChainFsClient client, boolean ignoreMissingFiles) {
+    this.ignoreMissingFiles = ignoreMissingFiles;
     this.fileSystem = fileSystem;
     this.client = client;
   }
@@ -131,6 +147,12 @@ final class FlinkRecoverableWriter implements RecoverableWriter {
   @Override
   public SimpleVersionedSerializer<ResumeRecoverable> getResumeRecoverableSerializer() {
     return new StagedFile.Serializer<>(ResumeRecoverable.class);
+  }
+
+  private boolean isInTrash(String path) throws IOException {
+    List<String> deletedPaths = new ArrayList<>();
+    client.getTrash().visitEntries(path, entry -> deletedPaths.add(entry.path()));
+    return deletedPaths.contains(path);
   }
 
   private List<String> restoreParts(List<StagedFile.Part> parts) throws IOException {

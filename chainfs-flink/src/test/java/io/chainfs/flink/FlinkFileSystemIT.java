@@ -308,6 +308,49 @@ class FlinkFileSystemIT {
   }
 
   @Test
+  void restoreFailsWithoutEvidenceOfTheCommit() throws IOException {
+    var committer = createWriter().open(targetPath).closeForCommit();
+    StagedFile file = (StagedFile) committer.getRecoverable();
+    FlinkFileSystemFactory lenientFactory = new FlinkFileSystemFactory();
+    lenientFactory.configure(
+        Configuration.fromMap(Map.of("fs.chainfs.ignore-missing-files", "true")));
+    try (ChainFsClient client = ChainFsClient.connect(CLUSTER_URI)) {
+      client.getTrash().delete(file.stagingPath().getPath(), false);
+
+      assertThatThrownBy(committer::commitAfterRecovery)
+          .hasMessageContaining("neither stagingPath");
+      lenientFactory
+          .create(CLUSTER_URI)
+          .createRecoverableWriter()
+          .recoverForCommit(file)
+          .commitAfterRecovery();
+      client.getTrash().restore(file.stagingPath().getPath());
+      committer.commitAfterRecovery();
+      client.getTrash().delete(targetPath.getPath(), false);
+      committer.commitAfterRecovery();
+    }
+  }
+
+  @Test
+  void overwriteAndDeletionMoveAnOpenFileToTheTrash() throws IOException {
+    FileSystem fileSystem = directory.getFileSystem();
+    for (int length = 1; length <= 2; length++) {
+      FSDataOutputStream log = fileSystem.create(targetPath, FileSystem.WriteMode.OVERWRITE);
+      log.write(new byte[length]);
+      log.sync();
+    }
+    fileSystem.delete(targetPath, false);
+
+    try (ChainFsClient client = ChainFsClient.connect(CLUSTER_URI)) {
+      for (int length = 2; length >= 1; length--) {
+        String path = directory.getPath() + "/restored-" + length;
+        client.getTrash().restore(targetPath.getPath(), 0, path);
+        assertThat(client.getStatus(path).length()).isEqualTo(length);
+      }
+    }
+  }
+
+  @Test
   void commitWithoutAnEarlierPartFails() throws IOException {
     RecoverableFsDataOutputStream first = createWriter().open(targetPath);
     first.write(1);
