@@ -358,6 +358,33 @@ class MetadataServiceTest {
   }
 
   @Test
+  void recursiveDeleteSucceedsBesideItsUsersOwnRenames() {
+    MetadataChannel userChannel = createSharedTree();
+    CompletableFuture<Empty> delete = deleteSharedTree(userChannel);
+
+    for (int index = 0; index < 3000 && !delete.isDone(); index++) {
+      renamePath(userChannel, "/shared/file-" + index, "/shared/renamed-" + index);
+      simulation.runFor(Duration.ofNanos(200_000));
+    }
+
+    assertThat(delete).isCompleted();
+  }
+
+  @Test
+  void ownRenameNeverHidesAProtectedDirectoryFromTheCheck() {
+    MetadataChannel userChannel = createSharedTree();
+    simulation.await(createFile("/shared/z/protected/file"));
+    for (int delayMicros = 0; delayMicros < 5000; delayMicros += 100) {
+      CompletableFuture<Empty> delete = deleteSharedTree(userChannel);
+      simulation.runFor(Duration.ofNanos(1000L * delayMicros));
+      simulation.await(renamePath(userChannel, "/shared/z", "/shared/a"));
+
+      assertThat(simulation.awaitFailure(delete).getCode()).isEqualTo(PERMISSION_DENIED);
+      simulation.await(renamePath(userChannel, "/shared/a", "/shared/z"));
+    }
+  }
+
+  @Test
   void recursiveDeleteNeverRemovesAProtectedDirectoryThatArrivesDuringItsCheck() {
     SimulatedProcess user = simulation.startProcess("user");
     user.setIdentity(new PeerIdentity("user", List.of(), Role.USER, true));
@@ -661,6 +688,46 @@ class MetadataServiceTest {
         .filter(address -> !address.equals(group.getLeaderAddress()))
         .findFirst()
         .orElseThrow();
+  }
+
+  /** Creates three pages of files that any user may delete, and returns a user's channel. */
+  private MetadataChannel createSharedTree() {
+    callLeader(
+        NamespaceMethods.SET_ATTRIBUTES,
+        SetAttributesRequest.newBuilder().setCall(createCall()).setPath("/").setMode(0777).build());
+    callLeader(
+        NamespaceMethods.CREATE_DIRECTORIES,
+        CreateDirectoriesRequest.newBuilder()
+            .setCall(createCall())
+            .setPath("/shared")
+            .setMode(0777)
+            .build());
+    IntStream.range(0, 3 * Limits.MAX_PAGE_ENTRIES)
+        .forEach(index -> simulation.await(createFile("/shared/file-" + index)));
+    SimulatedProcess user = simulation.startProcess("user");
+    user.setIdentity(new PeerIdentity("user", List.of(), Role.USER, true));
+    return new MetadataChannel(user.getEventLoop(), new RpcClient(user), ADDRESSES);
+  }
+
+  private static CompletableFuture<Empty> deleteSharedTree(MetadataChannel userChannel) {
+    return userChannel.mutate(
+        NamespaceMethods.DELETE,
+        call ->
+            DeleteRequest.newBuilder().setCall(call).setPath("/shared").setRecursive(true).build(),
+        TIMEOUT);
+  }
+
+  private static CompletableFuture<Empty> renamePath(
+      MetadataChannel userChannel, String source, String destination) {
+    return userChannel.mutate(
+        NamespaceMethods.RENAME,
+        call ->
+            RenameRequest.newBuilder()
+                .setCall(call)
+                .setSource(source)
+                .setDestination(destination)
+                .build(),
+        TIMEOUT);
   }
 
   private void restartLeader() throws Exception {

@@ -3,16 +3,21 @@ package io.chainfs.metadata.service.namespace;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
+import io.chainfs.metadata.message.Caller;
 import io.chainfs.metadata.message.Command;
 import io.chainfs.metadata.message.CommandResult;
 import io.chainfs.metadata.service.context.LeaderContext;
 import io.chainfs.metadata.service.runtime.RequestClass;
 import io.chainfs.metadata.state.command.CommandPolicy;
+import io.chainfs.metadata.state.namespace.Namespace;
 import io.chainfs.metadata.state.namespace.SubtreePermissionScan;
 import io.chainfs.metadata.state.query.NamespaceReader;
 import io.chainfs.protocol.ChainFsException;
 import io.chainfs.protocol.message.ErrorCode;
+import io.chainfs.protocol.message.FileInfo;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.regex.Pattern;
@@ -26,8 +31,23 @@ import java.util.regex.Pattern;
 final class SubtreeGuard {
   private static final Pattern SLASHES = Pattern.compile("/+");
 
-  /** {@code path} is normalized. */
-  private record Subtree(String path, String user) {}
+  private static final class Subtree {
+    /** Normalized. */
+    final String path;
+
+    final String user;
+
+    /** The paths that the user has changed, and that are judged once the scan has started. */
+    final List<String> changedPaths = new ArrayList<>();
+
+    /** The highest file ID at the start of the scan, or 0 before it. */
+    long lastFileId;
+
+    Subtree(String path, String user) {
+      this.path = path;
+      this.user = user;
+    }
+  }
 
   private final LeaderContext context;
   private final NamespaceReader reader;
@@ -57,7 +77,11 @@ final class SubtreeGuard {
     runningChecks.put(check, new Subtree(normalizePath(path), command.getCaller().getUser()));
     return lastProposal
         .handle((result, error) -> null)
-        .thenCompose(applied -> checkSubtree(command, check))
+        .thenCompose(
+            applied -> {
+              startScan(check);
+              return checkSubtree(command, check);
+            })
         .thenCompose(
             checked ->
                 runningChecks.remove(check) != null
@@ -66,6 +90,17 @@ final class SubtreeGuard {
                         new ChainFsException(
                             ErrorCode.OVERLOADED, path + " changed during its permission check")))
         .whenComplete((result, error) -> runningChecks.remove(check));
+  }
+
+  private void startScan(SubtreePermissionScan check) {
+    Subtree subtree = runningChecks.get(check);
+    if (subtree != null) {
+      subtree.lastFileId =
+          Math.max(Namespace.ROOT_ID, context.getView().getSummary().getLastFileId());
+      if (subtree.changedPaths.stream().anyMatch(path -> isScannedDirectory(subtree, path))) {
+        runningChecks.remove(check);
+      }
+    }
   }
 
   private CompletableFuture<Command> checkSubtree(Command command, SubtreePermissionScan check) {
@@ -88,7 +123,7 @@ final class SubtreeGuard {
     for (String path : policy.paths()) {
       switch (policy.treeChange()) {
         case ADDS_OWN_ENTRY -> cancelForCreation(command, path);
-        case ANY -> cancelOverlappingChecks(path);
+        case ANY -> cancelOverlappingChecks(command, policy.paths().get(0), path);
         case NONE -> {}
       }
     }
@@ -103,11 +138,42 @@ final class SubtreeGuard {
         .removeIf(subtree -> path.startsWith(subtree.path) && !user.equals(subtree.user));
   }
 
-  private void cancelOverlappingChecks(String text) {
+  private void cancelOverlappingChecks(Command command, String changedPath, String text) {
     String path = normalizePath(text);
     runningChecks
         .values()
-        .removeIf(subtree -> path.startsWith(subtree.path) || subtree.path.startsWith(path));
+        .removeIf(
+            subtree ->
+                (path.startsWith(subtree.path) || subtree.path.startsWith(path))
+                    && !toleratesChange(subtree, command, normalizePath(changedPath)));
+  }
+
+  /**
+   * A user who may rename or publish a file may also delete it, and its attributes do not affect
+   * the check. A directory that is newer than the scan contains only such entries.
+   */
+  private boolean toleratesChange(Subtree subtree, Command command, String changedPath) {
+    if (!(command.hasRename() || command.hasPublish() || command.hasSetAttributes())
+        || !command.getCaller().getRestricted()
+        || !command.getCaller().getUser().equals(subtree.user)
+        || !changedPath.startsWith(subtree.path)) {
+      return false;
+    }
+    if (subtree.lastFileId == 0) {
+      subtree.changedPaths.add(changedPath);
+      return true;
+    }
+    return !isScannedDirectory(subtree, changedPath);
+  }
+
+  /** No pending command can put such a directory at {@code path}, or it has canceled the check. */
+  private boolean isScannedDirectory(Subtree subtree, String path) {
+    try {
+      FileInfo entry = reader.getStatus(Caller.getDefaultInstance(), path);
+      return entry.getDirectory() && entry.getFileId() <= subtree.lastFileId;
+    } catch (ChainFsException e) {
+      return false;
+    }
   }
 
   /** Ends every component with one slash, so that an ancestor is a string prefix. */
