@@ -47,6 +47,19 @@ class ReplacedFileIT extends GatewayTestBase {
   }
 
   @Test
+  void listingBatchFailsForAnotherDirectory() throws Exception {
+    client.createDirectories("/batched");
+    long fileId = client.getStatus("/batched").fileId();
+    String target = "/batched?op=LISTSTATUS_BATCH&startAfter=a&fileid=" + fileId;
+    assertThat(sendRequest("GET", target, "").body()).contains("\"directoryId\":" + fileId);
+
+    client.rename("/batched", "/batched.1");
+    client.createDirectories("/batched");
+
+    assertThat(sendRequest("GET", target, "").statusCode()).isEqualTo(404);
+  }
+
+  @Test
   void listingOfARotatedDirectoryIsWholeOrFails() throws Exception {
     for (int index = 0; index < Limits.MAX_PAGE_ENTRIES; index++) {
       client.createDirectories("/paged/entry-" + index);

@@ -2,7 +2,10 @@ package io.chainfs.client.error;
 
 import io.chainfs.protocol.ChainFsException;
 
-/** The stream was aborted, or its file was recovered or deleted. Flushed bytes are unaffected. */
+/**
+ * The stream was aborted, or its file was recovered or deleted. Only a permanent deletion destroys
+ * flushed bytes.
+ */
 public final class LeaseLostException extends ChainFsException {
   private static final long serialVersionUID = 1;
 

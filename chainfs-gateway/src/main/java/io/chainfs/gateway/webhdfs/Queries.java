@@ -14,9 +14,11 @@ import io.chainfs.client.hadoop.HadoopNamespace;
 import io.chainfs.gateway.support.Denials;
 import io.chainfs.gateway.support.Exchange;
 import io.chainfs.gateway.support.FileReads;
+import io.chainfs.protocol.ChainFsException;
 import io.chainfs.protocol.Limits;
 import io.chainfs.protocol.Role;
 import io.chainfs.protocol.message.ClusterSummary;
+import io.chainfs.protocol.message.ErrorCode;
 import io.chainfs.transport.PeerIdentity;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -51,10 +53,18 @@ record Queries(Exchange exchange, ChainFsClient client, String path) {
   /** Clients only compare {@code remainingEntries} with zero, so a lower bound suffices. */
   CompletableFuture<Void> sendListingPage(PagedResponse.Pool responses) throws IOException {
     FileStatus status = getNamespace().getStatus(path);
+    long expectedId = exchange.findCondition("fileid").orElse(0L);
+    if (expectedId != 0 && expectedId != status.fileId()) {
+      throw new ChainFsException(
+          ErrorCode.FILE_NOT_FOUND, path + " was replaced during its listing");
+    }
+    String startAfter = exchange.findParameter("startafter").orElse("");
     DirectoryPage page =
-        listPage(
-            status, DirectoryPage.createCursor(exchange.findParameter("startafter").orElse("")));
-    ObjectNode listing = createObject().put("remainingEntries", page.hasMore() ? 1 : 0);
+        listPage(status, new DirectoryPage(List.of(), true, startAfter, expectedId));
+    ObjectNode listing =
+        createObject()
+            .put("remainingEntries", page.hasMore() ? 1 : 0)
+            .put("directoryId", page.directoryId());
     listing
         .putObject("partialListing")
         .putObject("FileStatuses")
