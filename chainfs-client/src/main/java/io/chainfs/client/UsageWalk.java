@@ -1,10 +1,15 @@
 package io.chainfs.client;
 
+import io.chainfs.client.error.Errors;
 import io.chainfs.client.error.PathNotFoundException;
+import io.chainfs.protocol.ChainFsException;
+import io.chainfs.protocol.message.ErrorCode;
 import java.io.IOException;
 
 /** One traversal of a tree that sums the flushed lengths of its files. */
 final class UsageWalk {
+  private static final int MAX_PASS_COUNT = 8;
+
   private final ChainFsClient client;
   private long length;
   private long fileCount;
@@ -16,7 +21,7 @@ final class UsageWalk {
 
   DirectoryUsage readUsage(String path) throws IOException {
     DirectoryUsage policies = client.getUsage(path);
-    addTree(client.getStatus(path));
+    sumTree(path);
     return new DirectoryUsage(
         length,
         fileCount,
@@ -25,6 +30,26 @@ final class UsageWalk {
         policies.retention(),
         policies.reservedBytes(),
         policies.trashBytes());
+  }
+
+  /** A rename during the traversal can hide a subtree, or count it twice. */
+  private void sumTree(String path) throws IOException {
+    TreeVersion version = TreeVersion.read(client, path);
+    for (int pass = 1; pass <= MAX_PASS_COUNT; pass++) {
+      length = 0;
+      fileCount = 0;
+      directoryCount = 0;
+      addTree(client.getStatus(path));
+      TreeVersion previousVersion = version;
+      version = TreeVersion.read(client, path);
+      if (!version.hasMovesSince(previousVersion)) {
+        return;
+      }
+    }
+    throw Errors.createTypedException(
+        new ChainFsException(
+            ErrorCode.TIMEOUT,
+            path + " had entries renamed during every listing, so its usage is unknown"));
   }
 
   private void addTree(FileStatus root) throws IOException {

@@ -9,6 +9,7 @@ import io.chainfs.gateway.GatewayServer;
 import io.chainfs.transport.netty.PortReservations;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.io.PrintStream;
 import java.net.URI;
 import java.nio.file.Files;
@@ -93,6 +94,36 @@ class FsShellIT {
         assertThat(listTrash(other, directory)).containsExactly(directory + "/other");
       }
       other.delete(directory);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"chainfs", "webhdfs"})
+  void overwriteAndDeletionKeepAnOpenLogInTheTrash(String scheme, @TempDir Path localDirectory)
+      throws Exception {
+    String source = Files.writeString(localDirectory.resolve("source"), "new").toString();
+    String directory = "/live-" + scheme;
+    URI clusterUri = SharedCluster.CLUSTER.getUri();
+    try (ChainFsClient client = ChainFsClient.connect(clusterUri);
+        PortReservations ports = new PortReservations()) {
+      for (String name : List.of("/log", "/tree/log")) {
+        OutputStream log = client.create(directory + name);
+        log.write(1);
+        log.flush();
+      }
+      String address = "127.0.0.1:" + ports.reserveNonEphemeralPorts(1);
+      String uri = scheme.equals("webhdfs") ? "webhdfs://" + address : clusterUri.toString();
+      try (GatewayServer unused =
+          GatewayServer.start(clusterUri.toString(), address, Settings.empty())) {
+        runShell("-put", "-f", source, uri + directory + "/log");
+        runShell("-rm", "-r", "-skipTrash", uri + directory + "/tree", uri + directory + "/log");
+      }
+
+      assertThat(listTrash(client, directory))
+          .containsExactly(directory + "/log", directory + "/tree");
+      client.getTrash().restore(directory + "/log");
+      assertThat(client.getStatus(directory + "/log").length()).isOne();
+      client.delete(directory, true);
     }
   }
 

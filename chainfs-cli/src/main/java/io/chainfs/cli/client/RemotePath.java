@@ -31,6 +31,11 @@ public record RemotePath(ChainFsClient client, String path) {
     return path.substring(path.lastIndexOf('/') + 1);
   }
 
+  /** Returns the number of components, which is 0 for the root. */
+  public int getDepth() {
+    return path.equals("/") ? 0 : (int) path.chars().filter(character -> character == '/').count();
+  }
+
   /** Returns the parent directory. The root is its own parent. */
   public RemotePath getParent() {
     return new RemotePath(client, path.substring(0, path.lastIndexOf('/') + 1));
@@ -121,7 +126,7 @@ public record RemotePath(ChainFsClient client, String path) {
   }
 
   /** Visits {@code maxDepth} levels below this directory, parents first. */
-  public void visitDescendants(LengthMode lengthMode, int maxDepth, IoConsumer<FileStatus> visitor)
+  private void visitDescendants(LengthMode lengthMode, int maxDepth, IoConsumer<FileStatus> visitor)
       throws IOException {
     if (maxDepth <= 0) {
       return;
@@ -136,7 +141,7 @@ public record RemotePath(ChainFsClient client, String path) {
         });
   }
 
-  /** Visits this file or directory, and then its descendants. */
+  /** Visits this file or directory, and then its descendants. Can miss a renamed entry. */
   public void visitTree(LengthMode lengthMode, IoConsumer<FileStatus> visitor) throws IOException {
     visitTree(lengthMode, Integer.MAX_VALUE, visitor);
   }
@@ -147,6 +152,23 @@ public record RemotePath(ChainFsClient client, String path) {
     visitor.accept(status);
     if (status.directory()) {
       visitDescendants(lengthMode, maxDepth, visitor);
+    }
+  }
+
+  /**
+   * Visits {@code maxDepth} levels below this directory, which has {@code status}. Also visits the
+   * entries that are renamed meanwhile, or reports that it may have missed one.
+   */
+  public void visitAllDescendants(
+      FileStatus status,
+      LengthMode lengthMode,
+      int maxDepth,
+      Consumer<IOException> errorReporter,
+      IoConsumer<FileStatus> visitor)
+      throws IOException {
+    if (status.directory() && maxDepth > 0) {
+      new ReportingWalk(this, lengthMode, maxDepth, errorReporter, visitor)
+          .visitDescendants(status.fileId());
     }
   }
 

@@ -1,8 +1,7 @@
 package io.chainfs.cli.client;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import io.chainfs.cli.support.IoConsumer;
+import io.chainfs.cli.support.VisitedSet;
 import io.chainfs.client.ChainFsClient;
 import io.chainfs.client.FileStatus;
 import io.chainfs.client.LengthMode;
@@ -14,13 +13,10 @@ import io.chainfs.protocol.message.GetUsageRequest;
 import io.chainfs.protocol.message.UsageInfo;
 import java.io.IOException;
 import java.time.Instant;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
-import java.util.UUID;
 import java.util.function.Consumer;
-import java.util.stream.LongStream;
 
 /**
  * One walk of a tree, parents first. An entry that moves from the unlisted to the listed part is in
@@ -38,11 +34,8 @@ final class WholeTreeWalk {
   private UsageInfo initialUsage = UsageInfo.getDefaultInstance();
   private long initialLastFileId;
 
-  // The entries that earlier passes have visited, and those of the current pass.
-  private long[] sortedFileIds = {};
-  private long[] sortedPathHashes = {};
-  private LongStream.Builder newFileIds = LongStream.builder();
-  private LongStream.Builder newPathHashes = LongStream.builder();
+  private final VisitedSet fileIds = new VisitedSet();
+  private final VisitedSet pathHashes = new VisitedSet();
 
   /** The modification time of each directory before its listing in the current pass, by file ID. */
   private Map<Long, Instant> directoryTimes = new HashMap<>();
@@ -132,7 +125,7 @@ final class WholeTreeWalk {
     Set<Long> stagedFileIds = Set.copyOf(initialUsage.getOpenFiles().getStagedFileIdsList());
     return initialUsage.getFileCount()
         + initialUsage.getDirectoryCount()
-        - Arrays.stream(sortedFileIds)
+        - fileIds.stream()
             .filter(id -> id <= initialLastFileId && !stagedFileIds.contains(id))
             .distinct()
             .count();
@@ -147,10 +140,8 @@ final class WholeTreeWalk {
             LengthMode.SEALED,
             entry -> {
               recordDirectory(entry);
-              boolean entryPathVisited =
-                  Arrays.binarySearch(sortedPathHashes, hashPath(entry)) >= 0;
-              if (entry.fileId() > maxFileId
-                  || Arrays.binarySearch(sortedFileIds, entry.fileId()) >= 0) {
+              boolean entryPathVisited = pathHashes.contains(VisitedSet.hashText(entry.path()));
+              if (entry.fileId() > maxFileId || fileIds.contains(entry.fileId())) {
                 if (entry.directory()) {
                   visitMissedEntries(
                       entry, entryPathVisited, entryPathVisited ? maxFileId : initialLastFileId);
@@ -177,8 +168,8 @@ final class WholeTreeWalk {
   }
 
   private void visitEntry(FileStatus status) throws IOException {
-    newFileIds.add(status.fileId());
-    newPathHashes.add(hashPath(status));
+    fileIds.add(status.fileId());
+    pathHashes.add(VisitedSet.hashText(status.path()));
     visitor.accept(status);
   }
 
@@ -189,22 +180,12 @@ final class WholeTreeWalk {
   }
 
   private void mergeVisitedEntries() {
-    sortedFileIds = mergeSorted(sortedFileIds, newFileIds);
-    sortedPathHashes = mergeSorted(sortedPathHashes, newPathHashes);
-    newFileIds = LongStream.builder();
-    newPathHashes = LongStream.builder();
+    fileIds.finishPass();
+    pathHashes.finishPass();
   }
 
   private void reportError(IOException error) {
     failed = true;
     errorReporter.accept(error);
-  }
-
-  private static long[] mergeSorted(long[] values, LongStream.Builder newValues) {
-    return LongStream.concat(Arrays.stream(values), newValues.build()).sorted().toArray();
-  }
-
-  private static long hashPath(FileStatus status) {
-    return UUID.nameUUIDFromBytes(status.path().getBytes(UTF_8)).getLeastSignificantBits();
   }
 }

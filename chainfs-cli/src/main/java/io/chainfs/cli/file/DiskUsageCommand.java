@@ -7,6 +7,7 @@ import io.chainfs.cli.support.OutputOptions;
 import io.chainfs.client.DirectoryUsage;
 import io.chainfs.client.FileStatus;
 import io.chainfs.client.LengthMode;
+import io.chainfs.client.TreeVersion;
 import io.chainfs.client.error.PermissionDeniedException;
 import java.io.IOException;
 import java.util.List;
@@ -32,6 +33,11 @@ public final class DiskUsageCommand extends ClientCommand {
     void add(long addedLength, long addedFileCount) {
       length += addedLength;
       fileCount += addedFileCount;
+    }
+
+    void replaceWith(DirectoryUsage usage) {
+      length = usage.length();
+      fileCount = usage.fileCount();
     }
 
     /** {@code sealedUsage} also covers the subdirectories that the user cannot list. */
@@ -94,19 +100,14 @@ public final class DiskUsageCommand extends ClientCommand {
     if (status.directory()) {
       try {
         Optional<DirectoryUsage> usage =
-            printedDepth > 0 ? Optional.empty() : path.client().findFlushedUsage(path.path());
-        if (usage.isPresent()) {
-          total.add(usage.get().length(), usage.get().fileCount());
-        } else {
-          path.visitEntries(
-              LengthMode.FLUSHED,
-              entry ->
-                  addLengths(
-                      total, path.resolve(entry.getName()), entry, printedDepth - 1, printer));
+            printedDepth > 0 ? Optional.empty() : findUsage(path, status);
+        if (usage.isEmpty()) {
+          usage = sumEntries(total, path, status, printedDepth, printer);
           if (printedDepth <= 0 && incompleteCount > previousIncompleteCount) {
             total.raiseTo(path.client().getUsage(path.path()));
           }
         }
+        usage.ifPresent(total::replaceWith);
       } catch (PermissionDeniedException e) {
         // A total needs access only to its own directory.
         if (printedDepth >= 0) {
@@ -127,6 +128,40 @@ public final class DiskUsageCommand extends ClientCommand {
               total.fileCount));
     }
     parentTotal.add(total.length, total.fileCount);
+  }
+
+  /**
+   * Adds the entries of a directory to {@code total}. A rename between them can falsify that sum,
+   * so it then returns the directory's usage, or reports an error.
+   */
+  private Optional<DirectoryUsage> sumEntries(
+      Total total, RemotePath path, FileStatus status, int printedDepth, IoConsumer<Usage> printer)
+      throws IOException {
+    TreeVersion version = TreeVersion.read(path.client(), path.path());
+    path.visitAllDescendants(
+        status,
+        LengthMode.FLUSHED,
+        1,
+        this::reportError,
+        entry ->
+            addLengths(total, path.resolve(entry.getName()), entry, printedDepth - 1, printer));
+    if (!TreeVersion.read(path.client(), path.path()).hasMovesSince(version)) {
+      return Optional.empty();
+    }
+    Optional<DirectoryUsage> usage = findUsage(path, status);
+    if (usage.isEmpty()) {
+      reportError(
+          new IOException(
+              path + " had entries renamed during its listing, so its total may be wrong"));
+    }
+    return usage;
+  }
+
+  private static Optional<DirectoryUsage> findUsage(RemotePath path, FileStatus status)
+      throws IOException {
+    Optional<DirectoryUsage> usage = path.client().findFlushedUsage(path.path());
+    path.checkFileId(status.fileId());
+    return usage;
   }
 
   private String formatUsage(Usage usage) {

@@ -1,6 +1,8 @@
 package io.chainfs.cli.file;
 
 import io.chainfs.cli.client.ClientCommand;
+import io.chainfs.cli.client.RemotePath;
+import io.chainfs.cli.support.IoConsumer;
 import io.chainfs.cli.support.OutputOptions;
 import io.chainfs.client.ChainFsClient;
 import io.chainfs.client.FileStatus;
@@ -100,17 +102,7 @@ public final class FindCommand extends ClientCommand {
     Predicate<FileStatus> filter = createFilter();
     OutputOptions.EntrySource<FileStatus> source =
         printer -> {
-          forEachPath(
-              paths,
-              root ->
-                  root.visitTree(
-                      hasSizeCondition() ? LengthMode.FLUSHED : LengthMode.SEALED,
-                      maxDepth,
-                      entry -> {
-                        if (filter.test(entry) && matchesSize(root.client(), entry)) {
-                          printer.accept(entry);
-                        }
-                      }));
+          forEachPath(paths, root -> searchTree(root, filter, printer));
           return Map.of();
         };
     if (nulTerminated) {
@@ -118,6 +110,21 @@ public final class FindCommand extends ClientCommand {
     } else {
       output.printEntries("entries", FileStatus::path, source);
     }
+  }
+
+  private void searchTree(
+      RemotePath root, Predicate<FileStatus> filter, IoConsumer<FileStatus> printer)
+      throws IOException {
+    IoConsumer<FileStatus> visitor =
+        entry -> {
+          if (filter.test(entry) && matchesSize(root.client(), entry)) {
+            printer.accept(entry);
+          }
+        };
+    LengthMode lengthMode = hasSizeCondition() ? LengthMode.FLUSHED : LengthMode.SEALED;
+    FileStatus status = root.client().getStatus(root.path(), lengthMode);
+    visitor.accept(status);
+    root.visitAllDescendants(status, lengthMode, maxDepth, this::reportError, visitor);
   }
 
   private boolean hasSizeCondition() {
@@ -139,7 +146,8 @@ public final class FindCommand extends ClientCommand {
       long length = client.resolveLength(entry).length();
       return length >= minLength && length <= maxLength;
     } catch (PathNotFoundException e) {
-      return false;
+      // The walk looks for the entry's new path.
+      throw e;
     } catch (ChainFsException e) {
       reportError(e);
       return false;

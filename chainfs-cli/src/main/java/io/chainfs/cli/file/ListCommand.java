@@ -62,8 +62,11 @@ public final class ListCommand extends ClientCommand {
     FileStatus status = path.client().getStatus(path.path());
     if (directoryOnly || !status.directory()) {
       printer.accept(status);
+    } else if (recursive) {
+      path.visitAllDescendants(
+          status, LengthMode.FLUSHED, Integer.MAX_VALUE, this::reportError, printer);
     } else {
-      path.visitDescendants(LengthMode.FLUSHED, recursive ? Integer.MAX_VALUE : 1, printer);
+      path.visitEntries(LengthMode.FLUSHED, printer);
     }
   }
 

@@ -6,6 +6,10 @@ import io.chainfs.cli.support.Table;
 import io.chainfs.client.ChainFsClient;
 import io.chainfs.client.RetentionPolicy;
 import io.chainfs.config.Setting;
+import io.chainfs.protocol.NamespaceMethods;
+import io.chainfs.protocol.message.GetUsageRequest;
+import io.chainfs.protocol.message.RetentionRule;
+import io.chainfs.protocol.message.UsageInfo;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Locale;
@@ -62,10 +66,22 @@ public final class RetentionCommand {
     @Override
     void runCommand(ChainFsClient client, String path) throws IOException {
       RemotePath directory = new RemotePath(client, path);
-      RetentionPolicy policy = client.getUsage(path).retention();
-      while (policy == null && !directory.path().equals("/")) {
+      UsageInfo usage = getUsage(directory);
+      // Only a live path on a leader from release 0.6.0 reports the inherited rule.
+      while (!usage.hasRetention()
+          && !usage.hasInheritedRetentionDepth()
+          && directory.getDepth() > 0) {
         directory = directory.getParent();
-        policy = client.getUsage(directory.path()).retention();
+        usage = getUsage(directory);
+      }
+      RetentionPolicy policy = null;
+      if (usage.hasRetention()) {
+        policy = convertRule(usage.getRetention());
+      } else if (usage.hasInheritedRetention()) {
+        policy = convertRule(usage.getInheritedRetention());
+        while (directory.getDepth() > usage.getInheritedRetentionDepth()) {
+          directory = directory.getParent();
+        }
       }
       if (policy == null) {
         output.printReport(
@@ -81,6 +97,18 @@ public final class RetentionCommand {
       output.printReport(
           new Report(path, directory.path(), policy.maxAge().toMillis(), policy.skipTrash()),
           table::print);
+    }
+
+    private static UsageInfo getUsage(RemotePath path) throws IOException {
+      return path.client()
+          .getAdmin()
+          .callLeader(
+              NamespaceMethods.GET_USAGE,
+              GetUsageRequest.newBuilder().setPath(path.path()).build());
+    }
+
+    private static RetentionPolicy convertRule(RetentionRule rule) {
+      return new RetentionPolicy(Duration.ofMillis(rule.getMaxAgeMillis()), rule.getSkipTrash());
     }
 
     static String formatAge(Duration age) {

@@ -1,7 +1,5 @@
 package io.chainfs.cli.lifecycle;
 
-import static java.util.Objects.requireNonNullElse;
-
 import io.chainfs.cli.client.ClientCommand;
 import io.chainfs.cli.client.RemotePath;
 import io.chainfs.cli.support.OutputOptions;
@@ -9,8 +7,14 @@ import io.chainfs.client.ChainFsTrash;
 import io.chainfs.client.TrashEntry;
 import io.chainfs.client.error.UnavailableException;
 import io.chainfs.protocol.ChainFsException;
+import io.chainfs.protocol.NamespaceMethods;
+import io.chainfs.protocol.message.ErrorCode;
+import io.chainfs.protocol.message.ListDirectoryRequest;
+import io.chainfs.protocol.message.TrashInfo;
+import io.chainfs.protocol.message.TrashSelection;
 import java.io.IOException;
 import java.time.temporal.ChronoUnit;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -93,11 +97,14 @@ public final class TrashCommand {
       RemotePath source = parsePath(path);
       ChainFsTrash trash = source.client().getTrash();
       if (!recursive) {
-        trash.restore(source.path(), trashId, requireNonNullElse(destination, source.path()));
+        trash.restore(source.path(), trashId, parseDestination(source).path());
         return;
       }
       if (trashId != 0 || destination != null) {
         throw createUsageError("--recursive excludes --id and --to");
+      }
+      if (source.findStatus().isEmpty()) {
+        checkNotDeletedWithAncestor(source);
       }
       trash.visitEntries(source.path(), entry -> restoreIfNewest(trash, entry));
       if (previousPath.isEmpty()) {
@@ -105,13 +112,82 @@ public final class TrashCommand {
       }
     }
 
+    private RemotePath parseDestination(RemotePath source) throws IOException {
+      if (destination == null) {
+        return source;
+      }
+      RemotePath parsed =
+          destination.startsWith("/")
+              ? new RemotePath(source.client(), destination)
+              : parsePath(destination);
+      if (!source.isInSameCluster(parsed)) {
+        throw createUsageError("--to names another cluster");
+      }
+      return parsed;
+    }
+
+    /** Earlier deletions below {@code source} would otherwise pass for its whole content. */
+    private static void checkNotDeletedWithAncestor(RemotePath source) throws IOException {
+      long newestId =
+          listDeletions(source).stream().mapToLong(TrashInfo::getTrashId).max().orElse(0);
+      for (RemotePath ancestor = source.getParent();
+          !ancestor.path().equals("/");
+          ancestor = ancestor.getParent()) {
+        for (TrashInfo entry : listDeletions(ancestor)) {
+          if (entry.getTrashId() > newestId && containsDirectory(entry, source)) {
+            throw new IOException(
+                "%s is no entry of the trash; its ancestor %s can be restored as a whole with --id %d"
+                    .formatted(source, ancestor, entry.getTrashId()));
+          }
+        }
+      }
+    }
+
+    /** Lists the latest deletions of exactly {@code path}, with which the first page starts. */
+    private static List<TrashInfo> listDeletions(RemotePath path) throws IOException {
+      return path
+          .client()
+          .getAdmin()
+          .callLeader(
+              NamespaceMethods.LIST_TRASH, TrashSelection.newBuilder().setPath(path.path()).build())
+          .getEntriesList()
+          .stream()
+          .filter(entry -> entry.getPath().equals(path.path()))
+          .toList();
+    }
+
+    private static boolean containsDirectory(TrashInfo entry, RemotePath path) throws IOException {
+      try {
+        path.client()
+            .getAdmin()
+            .callLeader(
+                NamespaceMethods.LIST_DIRECTORY,
+                ListDirectoryRequest.newBuilder()
+                    .setPath(path.path())
+                    .setTrashId(entry.getTrashId())
+                    .setLimit(1)
+                    .build());
+        return true;
+      } catch (ChainFsException e) {
+        if (e.getCode() != ErrorCode.FILE_NOT_FOUND && e.getCode() != ErrorCode.NOT_A_DIRECTORY) {
+          throw e;
+        }
+        return false;
+      }
+    }
+
     private void restoreIfNewest(ChainFsTrash trash, TrashEntry entry) throws IOException {
       if (entry.path().equals(previousPath)) {
+        reportError(
+            new IOException(
+                "an earlier deletion of %s stays in the trash; restore it with --id %d --to PATH"
+                    .formatted(entry.path(), entry.trashId())));
         return;
       }
       previousPath = entry.path();
       try {
-        trash.restore(entry.path(), entry.trashId(), entry.path());
+        // Without an ID, the cluster refuses a version that an ancestor's deletion supersedes.
+        trash.restore(entry.path());
       } catch (UnavailableException e) {
         throw e;
       } catch (ChainFsException e) {

@@ -14,6 +14,15 @@ public final class FileModes {
     return mode & ~UMASK;
   }
 
+  /**
+   * Returns the mode for a copy that has another group than its original. A user can then be in
+   * either class, so both get only the access that they have in common.
+   */
+  public static int restrictForOtherGroup(int mode) {
+    int commonBits = mode & (mode >> 3) & 0007;
+    return (mode & ~0077) | (commonBits << 3) | commonBits;
+  }
+
   /** Formats the lower nine bits, as in {@code rwxr-x---}. */
   public static String formatPermissions(int mode) {
     StringBuilder text = new StringBuilder();

@@ -7,9 +7,12 @@ import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
-import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.SynchronousQueue;
+import java.util.concurrent.ThreadFactory;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
 /** Runs a bounded number of tasks on different files at once, so that their round trips overlap. */
@@ -21,12 +24,26 @@ public final class TaskQueue implements Closeable {
 
   private final int totalPermitCount;
   private final Consumer<IOException> errorReporter;
-  private final ExecutorService executor = Executors.newCachedThreadPool();
+  private final ThreadPoolExecutor executor;
   private final Semaphore permits;
   private final CompletableFuture<Void> fatalFailure = new CompletableFuture<>();
 
   /** {@code errorReporter} gets the errors that affect only one task, on that task's thread. */
   public TaskQueue(int totalPermitCount, Consumer<IOException> errorReporter) {
+    this(totalPermitCount, errorReporter, Executors.defaultThreadFactory());
+  }
+
+  TaskQueue(
+      int totalPermitCount, Consumer<IOException> errorReporter, ThreadFactory threadFactory) {
+    executor =
+        new ThreadPoolExecutor(
+            0,
+            Integer.MAX_VALUE,
+            1,
+            TimeUnit.MINUTES,
+            new SynchronousQueue<>(),
+            threadFactory,
+            new ThreadPoolExecutor.CallerRunsPolicy());
     this.totalPermitCount = totalPermitCount;
     this.errorReporter = errorReporter;
     permits = new Semaphore(totalPermitCount);
@@ -40,7 +57,14 @@ public final class TaskQueue implements Closeable {
   public void submit(int permitCount, Task task) throws IOException {
     throwFatalFailure();
     permits.acquireUninterruptibly(permitCount);
-    executor.execute(() -> runTask(task, permitCount));
+    try {
+      executor.execute(() -> runTask(task, permitCount));
+    } catch (OutOfMemoryError e) {
+      // The process has reached its thread limit. Half remains for the client and the shutdown
+      // hooks.
+      executor.setMaximumPoolSize(Math.max(1, executor.getPoolSize() / 2));
+      runTask(task, permitCount);
+    }
   }
 
   /** Waits for the running tasks. */

@@ -51,7 +51,7 @@ public final class AppendCommand extends ClientCommand {
       }
     }
     RemotePath file = parsePath(arguments.get(sourceCount));
-    ChainFsOutputStream output = openOrCreate(file);
+    ChainFsOutputStream output = openOrCreate(file, sources);
     // Closing after a signal releases the lease for the next writer.
     try (Cleanup unused = Cleanup.register(() -> closeWithinTimeout(output));
         output) {
@@ -76,12 +76,18 @@ public final class AppendCommand extends ClientCommand {
     }
   }
 
-  private static ChainFsOutputStream openOrCreate(RemotePath file) throws IOException {
+  private static ChainFsOutputStream openOrCreate(RemotePath file, List<String> sources)
+      throws IOException {
     try {
       return file.client().append(file.path());
     } catch (PathNotFoundException e) {
-      return file.client()
-          .create(file.path(), CreateOptions.DEFAULT.withMode(FileModes.DEFAULT_FILE_MODE));
+      int mode = FileModes.DEFAULT_FILE_MODE;
+      for (String source : sources) {
+        if (!source.equals(Streams.STANDARD_STREAM) && Files.isRegularFile(Path.of(source))) {
+          mode = LocalFiles.limitMode(mode, Path.of(source));
+        }
+      }
+      return file.client().create(file.path(), CreateOptions.DEFAULT.withMode(mode));
     }
   }
 

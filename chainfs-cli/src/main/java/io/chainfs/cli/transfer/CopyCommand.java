@@ -10,6 +10,7 @@ import io.chainfs.cli.support.SourceNames;
 import io.chainfs.client.CreateOptions;
 import io.chainfs.client.FileAttributes;
 import io.chainfs.client.FileStatus;
+import io.chainfs.client.LengthMode;
 import io.chainfs.client.error.PathNotFoundException;
 import io.chainfs.client.error.PermissionDeniedException;
 import java.io.IOException;
@@ -17,9 +18,11 @@ import java.io.InputStream;
 import java.nio.file.NotDirectoryException;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -96,16 +99,17 @@ public final class CopyCommand extends TransferCommand {
     if (root.contains(destination)) {
       throw new IOException("cannot copy %s into itself: %s".formatted(root, destination));
     }
+    Map<RemotePath, String> groupsByDirectory = new HashMap<>();
+    groupsByDirectory.put(destination.getParent(), findInheritedGroup(destination.getParent()));
     root.visitWholeTree(
         queue::reportError,
         status -> {
           RemotePath target = destination.resolve(status.path().substring(root.path().length()));
-          int mode = FileModes.applyUmask(status.mode());
+          // A new entry takes its parent's group, and --preserve changes that only afterward.
+          int mode =
+              FileModes.applyUmask(chooseMode(status, groupsByDirectory.get(target.getParent())));
           if (status.directory()) {
-            target.client().createDirectories(target.path(), mode | 0700);
-            if (preserve) {
-              copiedDirectories.put(target, status);
-            }
+            groupsByDirectory.put(target, createDirectory(status, target, mode));
             return;
           }
           CreateOptions options =
@@ -115,8 +119,37 @@ public final class CopyCommand extends TransferCommand {
                   .withBlockSize(status.blockSize());
           queue.submit(
               status.open() ? Long.MAX_VALUE : status.length(),
+              /* repeatable= */ true,
               listener -> copyFile(root, status, target, options, listener));
         });
+  }
+
+  private static String findInheritedGroup(RemotePath directory) throws IOException {
+    Optional<FileStatus> status = directory.findStatus();
+    return status.isPresent() ? status.get().group() : findInheritedGroup(directory.getParent());
+  }
+
+  /** Returns the widest mode that gives no user more access to a copy with {@code group}. */
+  private static int chooseMode(FileStatus source, @Nullable String group) {
+    return source.group().equals(group)
+        ? source.mode()
+        : FileModes.restrictForOtherGroup(source.mode());
+  }
+
+  /** Returns the group of the directory, which may have existed. */
+  private String createDirectory(FileStatus source, RemotePath target, int mode)
+      throws IOException {
+    target.client().createDirectories(target.path(), mode | 0700);
+    FileStatus created = target.client().getStatus(target.path(), LengthMode.SEALED);
+    if (preserve) {
+      int excessBits = created.mode() & 0077 & ~chooseMode(source, created.group());
+      if (excessBits != 0) {
+        // An existing directory must hide the copies from the start.
+        target.client().setMode(target.path(), created.mode() & ~excessBits);
+      }
+      copiedDirectories.put(target, source);
+    }
+    return created.group();
   }
 
   private void copyFile(
@@ -128,7 +161,11 @@ public final class CopyCommand extends TransferCommand {
       throws IOException {
     try (InputStream input = root.openEntry(source)) {
       RemoteFiles.writeFile(
-          target, options, trash, output -> Streams.copy(input, output, listener));
+          target,
+          options,
+          trash,
+          /* keepAttributes= */ !preserve,
+          output -> Streams.copy(input, output, listener));
     }
     if (preserve) {
       copyAttributes(source, target);
@@ -151,11 +188,16 @@ public final class CopyCommand extends TransferCommand {
   private static void setAttributes(
       FileStatus source, RemotePath target, @Nullable String owner, @Nullable String group)
       throws IOException {
+    int mode =
+        group != null
+            ? source.mode()
+            : chooseMode(
+                source, target.client().getStatus(target.path(), LengthMode.SEALED).group());
     target
         .client()
         .setAttributes(
             target.path(),
             new FileAttributes(
-                owner, group, source.mode(), source.modificationTime(), source.accessTime(), null));
+                owner, group, mode, source.modificationTime(), source.accessTime(), null));
   }
 }

@@ -86,6 +86,7 @@ public final class GetCommand extends TransferCommand {
           if (!status.directory()) {
             queue.submit(
                 status.open() ? Long.MAX_VALUE : status.length(),
+                /* repeatable= */ false,
                 listener ->
                     LocalFiles.writeFile(
                         localPath,

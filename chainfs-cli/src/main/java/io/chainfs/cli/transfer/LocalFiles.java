@@ -47,6 +47,11 @@ final class LocalFiles {
             .formatted(path, System.getProperty("native.encoding")));
   }
 
+  /** Removes the bits of the group and of others that {@code source} lacks. */
+  static int limitMode(int mode, Path source) throws IOException {
+    return mode & (0700 | (int) Files.getAttribute(source, "unix:mode"));
+  }
+
   /** Creates a directory with {@code mode} less the umask. Its owner has full access. */
   static void createDirectory(Path directory, int mode) throws IOException {
     Files.createDirectory(directory, createModeAttribute(mode | 0700));

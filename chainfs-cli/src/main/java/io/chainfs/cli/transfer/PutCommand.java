@@ -10,15 +10,12 @@ import io.chainfs.config.Setting;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.FileVisitOption;
-import java.nio.file.FileVisitResult;
 import java.nio.file.Files;
 import java.nio.file.NotDirectoryException;
 import java.nio.file.Path;
-import java.nio.file.SimpleFileVisitor;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.util.List;
 import java.util.Objects;
-import java.util.Set;
 import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -92,7 +89,9 @@ public final class PutCommand extends TransferCommand {
             "standard input needs a file name, but " + destination + " is a directory");
       }
       queue.submit(
-          Long.MAX_VALUE, listener -> uploadFile(Streams.STANDARD_STREAM, destination, listener));
+          Long.MAX_VALUE,
+          /* repeatable= */ false,
+          listener -> uploadStandardInput(destination, listener));
       return;
     }
     SourceNames names = new SourceNames();
@@ -117,67 +116,72 @@ public final class PutCommand extends TransferCommand {
 
   private void submitTree(Path root, RemotePath destination, TransferQueue queue)
       throws IOException {
-    Files.walkFileTree(
-        root,
-        Set.of(FileVisitOption.FOLLOW_LINKS),
-        Integer.MAX_VALUE,
-        new SimpleFileVisitor<>() {
-          @Override
-          public FileVisitResult preVisitDirectory(Path directory, BasicFileAttributes attributes)
-              throws IOException {
-            try {
-              LocalFiles.checkEncoding(directory);
-            } catch (IOException e) {
-              queue.reportError(e);
-              return FileVisitResult.SKIP_SUBTREE;
-            }
-            destination
-                .client()
-                .createDirectories(mapPath(directory).path(), FileModes.DEFAULT_DIRECTORY_MODE);
-            return FileVisitResult.CONTINUE;
-          }
-
-          @Override
-          public FileVisitResult visitFile(Path file, BasicFileAttributes attributes)
-              throws IOException {
-            // A pipe or device is read only if it is named explicitly.
-            if (!attributes.isRegularFile() && !file.equals(root)) {
-              return visitFileFailed(file, new IOException(file + " is not a regular file"));
-            }
-            queue.submit(
-                attributes.size(),
-                listener -> {
-                  LocalFiles.checkEncoding(file);
-                  uploadFile(file.toString(), mapPath(file), listener);
-                });
-            return FileVisitResult.CONTINUE;
-          }
-
-          @Override
-          public FileVisitResult visitFileFailed(Path file, IOException error) {
-            queue.reportError(error);
-            return FileVisitResult.CONTINUE;
-          }
-
-          private RemotePath mapPath(Path localPath) {
-            return destination.resolve(root.relativize(localPath).toString());
-          }
-        });
+    new LocalTreeWalk(
+            root,
+            queue::reportError,
+            (path, attributes) -> {
+              RemotePath target = destination.resolve(root.relativize(path).toString());
+              if (attributes.isDirectory()) {
+                int mode = LocalFiles.limitMode(FileModes.DEFAULT_DIRECTORY_MODE, path);
+                if (path.equals(root)) {
+                  // The missing ancestors of the destination are no copies.
+                  target
+                      .client()
+                      .createDirectories(
+                          target.getParent().path(), FileModes.DEFAULT_DIRECTORY_MODE);
+                }
+                target.client().createDirectories(target.path(), mode);
+              } else {
+                queue.submit(
+                    attributes.size(),
+                    attributes.isRegularFile(),
+                    listener -> uploadEntry(path, attributes, target, listener));
+              }
+            })
+        .visitTree();
   }
 
-  private void uploadFile(String source, RemotePath destination, IoConsumer<Integer> listener)
+  private void uploadEntry(
+      Path file, BasicFileAttributes listed, RemotePath destination, IoConsumer<Integer> listener)
       throws IOException {
-    try (InputStream input = Streams.openLocalInput(source)) {
-      RemoteFiles.writeFile(
-          destination,
-          createOptions,
-          trash,
-          output -> {
-            Streams.copy(input, output, listener);
-            if (!Streams.isRegularFile(source)) {
-              GroupSignalProbe.checkNoSignal();
-            }
-          });
+    LocalFiles.checkEncoding(file);
+    try (InputStream input = Streams.openLocalInput(file.toString())) {
+      CreateOptions options = createOptions;
+      if (listed.isRegularFile()) {
+        if (!Objects.equals(
+            listed.fileKey(), Files.readAttributes(file, BasicFileAttributes.class).fileKey())) {
+          throw LocalTreeWalk.createReplacedError(file);
+        }
+        options = options.withMode(LocalFiles.limitMode(options.mode(), file));
+      }
+      uploadContent(file.toString(), input, destination, options, listener);
     }
+  }
+
+  private void uploadStandardInput(RemotePath destination, IoConsumer<Integer> listener)
+      throws IOException {
+    try (InputStream input = Streams.openLocalInput(Streams.STANDARD_STREAM)) {
+      uploadContent(Streams.STANDARD_STREAM, input, destination, createOptions, listener);
+    }
+  }
+
+  private void uploadContent(
+      String source,
+      InputStream input,
+      RemotePath destination,
+      CreateOptions options,
+      IoConsumer<Integer> listener)
+      throws IOException {
+    RemoteFiles.writeFile(
+        destination,
+        options,
+        trash,
+        /* keepAttributes= */ true,
+        output -> {
+          Streams.copy(input, output, listener);
+          if (!Streams.isRegularFile(source)) {
+            GroupSignalProbe.checkNoSignal();
+          }
+        });
   }
 }

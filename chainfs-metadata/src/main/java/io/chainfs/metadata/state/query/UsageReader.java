@@ -13,6 +13,7 @@ import io.chainfs.protocol.ChainFsException;
 import io.chainfs.protocol.message.FileInfo;
 import io.chainfs.protocol.message.GetUsageRequest;
 import io.chainfs.protocol.message.OpenFileList;
+import io.chainfs.protocol.message.RetentionRule;
 import io.chainfs.protocol.message.UsageInfo;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -69,6 +70,7 @@ public final class UsageReader {
             .setLastFileId(tables.counters.getSummary().getLastFileId())
             .setQuota(usage.getQuota());
     Optional.ofNullable(tables.retention.findRule(inode.getFileId())).ifPresent(info::setRetention);
+    addInheritedRetention(info, resolved);
     List<Long> fileIds =
         request.getListOpenFiles()
             ? tables.leases.getTree().listOpenFileIds(inode.getFileId())
@@ -76,6 +78,18 @@ public final class UsageReader {
     return request.getListOpenFiles() && fileIds.size() <= MAX_LISTED_OPEN_FILES
         ? addOpenFiles(caller, info, fileIds)
         : new UsageReport(info.build(), List.of());
+  }
+
+  /** The caller may lack the access to ask each ancestor for its rule. */
+  private void addInheritedRetention(UsageInfo.Builder info, ResolvedPath resolved) {
+    info.setInheritedRetentionDepth(0);
+    for (int depth = resolved.getExistingDepth() - 1; depth >= 0; depth--) {
+      RetentionRule rule = tables.retention.findRule(resolved.entries().get(depth).getFileId());
+      if (rule != null) {
+        info.setInheritedRetention(rule).setInheritedRetentionDepth(depth);
+        return;
+      }
+    }
   }
 
   private UsageReport addOpenFiles(Caller caller, UsageInfo.Builder info, List<Long> fileIds) {

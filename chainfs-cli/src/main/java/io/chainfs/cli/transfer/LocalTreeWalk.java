@@ -1,0 +1,135 @@
+package io.chainfs.cli.transfer;
+
+import io.chainfs.cli.support.VisitedSet;
+import java.io.IOException;
+import java.nio.file.FileVisitOption;
+import java.nio.file.FileVisitResult;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.nio.file.SimpleFileVisitor;
+import java.nio.file.attribute.BasicFileAttributes;
+import java.nio.file.attribute.FileTime;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
+
+/**
+ * One walk of a local tree, parents first, through symbolic links. An entry that moves from the
+ * unlisted to the listed part is in no listing, so the tree is listed again until no directory has
+ * changed during a pass.
+ */
+final class LocalTreeWalk extends SimpleFileVisitor<Path> {
+  /** Receives each directory and file. */
+  interface Visitor {
+    void visitEntry(Path path, BasicFileAttributes attributes) throws IOException;
+  }
+
+  private static final int MAX_PASS_COUNT = 8;
+
+  /** Above the kernel's clock tick, within which two changes of a directory get one time. */
+  private static final Duration TIME_RESOLUTION = Duration.ofMillis(20);
+
+  private final Path root;
+  private final Consumer<IOException> errorReporter;
+  private final Visitor visitor;
+  private final VisitedSet fileKeys = new VisitedSet();
+  private final VisitedSet pathHashes = new VisitedSet();
+  private final Map<Path, FileTime> changeTimes = new HashMap<>();
+  private boolean failed;
+
+  LocalTreeWalk(Path root, Consumer<IOException> errorReporter, Visitor visitor) {
+    this.root = root;
+    this.errorReporter = errorReporter;
+    this.visitor = visitor;
+  }
+
+  void visitTree() throws IOException {
+    for (int pass = 1; pass <= MAX_PASS_COUNT; pass++) {
+      changeTimes.clear();
+      Files.walkFileTree(root, Set.of(FileVisitOption.FOLLOW_LINKS), Integer.MAX_VALUE, this);
+      if (failed || areDirectoriesUnchanged()) {
+        return;
+      }
+      fileKeys.finishPass();
+      pathHashes.finishPass();
+    }
+    errorReporter.accept(
+        new IOException(root + " changed during every listing, and an entry may have been missed"));
+  }
+
+  /** The directory is open, but has not been read yet. */
+  @Override
+  public FileVisitResult preVisitDirectory(Path directory, BasicFileAttributes attributes)
+      throws IOException {
+    try {
+      LocalFiles.checkEncoding(directory);
+      FileTime changeTime = readChangeTime(directory);
+      if (Duration.between(changeTime.toInstant(), Instant.now()).abs().compareTo(TIME_RESOLUTION)
+          < 0) {
+        LockSupport.parkNanos(TIME_RESOLUTION.toNanos());
+      }
+      changeTimes.put(directory, changeTime);
+    } catch (IOException e) {
+      visitFileFailed(directory, e);
+      return FileVisitResult.SKIP_SUBTREE;
+    }
+    return visitEntry(directory, attributes);
+  }
+
+  @Override
+  public FileVisitResult visitFile(Path file, BasicFileAttributes attributes) throws IOException {
+    // A pipe or device is read only if it is named explicitly.
+    return attributes.isRegularFile() || file.equals(root)
+        ? visitEntry(file, attributes)
+        : visitFileFailed(file, new IOException(file + " is not a regular file"));
+  }
+
+  @Override
+  public FileVisitResult visitFileFailed(Path file, IOException error) {
+    failed = true;
+    errorReporter.accept(error);
+    return FileVisitResult.CONTINUE;
+  }
+
+  static IOException createReplacedError(Path path) {
+    return new IOException(path + " was replaced during its listing");
+  }
+
+  private FileVisitResult visitEntry(Path path, BasicFileAttributes attributes) throws IOException {
+    long fileKey = VisitedSet.hashText(String.valueOf(attributes.fileKey()));
+    long pathHash = VisitedSet.hashText(path.toString());
+    if (fileKeys.contains(fileKey)) {
+      return FileVisitResult.CONTINUE;
+    }
+    if (pathHashes.contains(pathHash)) {
+      visitFileFailed(path, createReplacedError(path));
+      return FileVisitResult.SKIP_SUBTREE;
+    }
+    fileKeys.add(fileKey);
+    pathHashes.add(pathHash);
+    visitor.visitEntry(path, attributes);
+    return FileVisitResult.CONTINUE;
+  }
+
+  private boolean areDirectoriesUnchanged() throws IOException {
+    try {
+      for (Map.Entry<Path, FileTime> directory : changeTimes.entrySet()) {
+        if (!readChangeTime(directory.getKey()).equals(directory.getValue())) {
+          return false;
+        }
+      }
+      return true;
+    } catch (NoSuchFileException e) {
+      return false;
+    }
+  }
+
+  private static FileTime readChangeTime(Path directory) throws IOException {
+    return (FileTime) Files.getAttribute(directory, "unix:ctime");
+  }
+}

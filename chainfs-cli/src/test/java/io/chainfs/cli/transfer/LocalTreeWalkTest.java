@@ -1,0 +1,77 @@
+package io.chainfs.cli.transfer;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class LocalTreeWalkTest {
+  private final List<Path> visitedFiles = new ArrayList<>();
+  private final List<IOException> errors = new ArrayList<>();
+
+  @TempDir Path root;
+
+  @BeforeEach
+  void createTree() throws IOException {
+    for (String name : List.of("one", "two")) {
+      Files.writeString(Files.createDirectory(root.resolve(name)).resolve("file"), name);
+    }
+  }
+
+  @Test
+  void fileThatMovesIntoTheListedPartIsVisitedOnce() throws IOException {
+    walkBesideMove("moved");
+
+    assertThat(errors).isEmpty();
+    assertThat(visitedFiles)
+        .extracting(file -> file.getFileName().toString())
+        .containsExactly("file", "moved");
+  }
+
+  @Test
+  void fileThatReplacesAVisitedOneIsReported() throws IOException {
+    walkBesideMove("file");
+
+    assertThat(errors).singleElement().asString().contains("was replaced");
+  }
+
+  @Test
+  void treeThatChangesDuringEveryPassIsReported() throws IOException {
+    new LocalTreeWalk(
+            root,
+            errors::add,
+            (path, attributes) -> {
+              if (attributes.isRegularFile() && !path.endsWith("two/file")) {
+                Files.createTempFile(root.resolve("one"), "new", "");
+              }
+            })
+        .visitTree();
+
+    assertThat(errors).singleElement().asString().contains("changed during every listing");
+  }
+
+  /** The first visit of a file moves the other directory's file beside it. */
+  private void walkBesideMove(String newName) throws IOException {
+    new LocalTreeWalk(
+            root,
+            errors::add,
+            (path, attributes) -> {
+              if (attributes.isRegularFile()
+                  && visitedFiles.add(path)
+                  && visitedFiles.size() == 1) {
+                Files.move(
+                    root.resolve(path.endsWith("one/file") ? "two/file" : "one/file"),
+                    path.resolveSibling(newName),
+                    StandardCopyOption.ATOMIC_MOVE);
+              }
+            })
+        .visitTree();
+  }
+}

@@ -1,0 +1,13 @@
+# Hadoop's shell destroyed an open log, and exited 0
+
+**Found by** a model tester. `hadoop fs -put -f` and `-cp -f` on a live log left no trace of its flushed bytes.
+
+**Cause.** The shell overwrites by deleting, and the connector's `delete` was permanent. So were WebHDFS's and Flink's, and Flink's `OVERWRITE`.
+
+**Fix.** These deletions set `trash_if_written`. At the commit, an entry that is or contains a file with an active, suspended or appending writer moves to the trash.
+A status before the deletion would race with a new writer. Below level 6 the leader decides just before it proposes, which leaves that small window.
+Refusing was rejected, because Hadoop's contract and job clean-ups delete open files. With `trash.retention=0s` the deletion stays permanent.
+
+**Test.** `FsShellIT.overwriteAndDeletionKeepAnOpenLogInTheTrash`, `FlinkFileSystemIT.overwriteAndDeletionMoveAnOpenFileToTheTrash` and `Level6NamespaceTest`.
+
+**Cost.** Such a tree holds its quota until it is purged.
