@@ -11,12 +11,15 @@ import java.util.List;
  * @param length for an open file, see {@link LengthMode}
  * @param lengthIsLowerBound whether {@code length} may omit flushed bytes of an open file, because
  *     storage nodes were not asked or did not answer
- * @param open whether a writer or a lease recovery holds the file's lease
+ * @param open whether a writer or a lease recovery holds the file's lease, or the file is {@code
+ *     suspended}. Such a file is not complete.
  * @param mode the POSIX permission bits
  * @param truncationCount changes with each truncate of the file, and each restore of the metadata
  * @param originTag the value by which {@code chainfs sync} recognizes its copy, or 0
  * @param liveFileId in a snapshot, the ID that the entry had in the live tree; otherwise {@code
  *     fileId}
+ * @param suspended whether the open file has no lease, because its writer has disconnected and may
+ *     still resume
  */
 public record FileStatus(
     String path,
@@ -33,7 +36,8 @@ public record FileStatus(
     int mode,
     long truncationCount,
     long originTag,
-    long liveFileId) {
+    long liveFileId,
+    boolean suspended) {
   /** Returns whether the mode gives an ordinary user all bits of {@code access}: 4, 2 and 1. */
   public boolean grantsAccess(String user, List<String> groups, int access) {
     int shift = owner.equals(user) ? 6 : groups.contains(group) ? 3 : 0;

@@ -344,7 +344,7 @@ final class StatusReader {
         file.getDirectory(),
         Math.max(length, file.getSealedLength()),
         length < 0,
-        file.getOpen(),
+        file.getOpen() || file.getSuspended(),
         file.getBlockSize(),
         Instant.ofEpochMilli(file.getModificationTimeMillis()),
         Instant.ofEpochMilli(file.getAccessTimeMillis()),
@@ -353,6 +353,7 @@ final class StatusReader {
         file.getMode(),
         file.getTruncationCount(),
         file.getOriginTag(),
-        file.getLiveFileId() == 0 ? file.getFileId() : file.getLiveFileId());
+        file.getLiveFileId() == 0 ? file.getFileId() : file.getLiveFileId(),
+        file.getSuspended());
   }
 }

@@ -29,14 +29,18 @@ public record WatchEvent(
   public enum Type {
     /** The path exists now. An entry that it replaces gets a {@link #DELETE} first. */
     CREATE,
-    /** A file has no writer, and its length is final until an append, concat or truncate. */
+    /**
+     * A file has no writer that could continue, and its length is final until an append, concat or
+     * truncate.
+     */
     CLOSE,
     /** Both paths are within the watch. */
     RENAME,
     DELETE,
     TRUNCATE,
     /**
-     * A writer has opened a closed file, or started its only open block. Reported only on request.
+     * A writer has opened a closed file, started its only open block, or disconnected so that it
+     * may resume. Reported only on request.
      */
     APPEND
   }

@@ -90,6 +90,7 @@ public record HadoopNamespace(ChainFsClient client) {
         0777,
         0,
         0,
-        0);
+        0,
+        false);
   }
 }

@@ -59,7 +59,11 @@ final class Leadership {
     new NamespaceHandlers(context, state, leader).registerHandlers(nodesReady);
     maintenance =
         new NamespaceMaintenance(
-            context, state.getReader(), state.getEventReader().log(), state.getObjectReader());
+            context,
+            state.getReader(),
+            state.getEventReader().log(),
+            state.getDeferredCloses(),
+            state.getObjectReader());
     watches = new WatchService(context, state.getEventReader());
     new SnapshotService(context, state, leader).start();
     UpgradeHandler upgrades = new UpgradeHandler(context, dependencies);

@@ -21,6 +21,7 @@ import io.chainfs.metadata.state.command.OpenBlocks;
 import io.chainfs.metadata.state.command.Reclaimer;
 import io.chainfs.metadata.state.command.Tables;
 import io.chainfs.metadata.state.deletion.UnfencedDeletions;
+import io.chainfs.metadata.state.event.DeferredCloses;
 import io.chainfs.metadata.state.event.EventReader;
 import io.chainfs.metadata.state.lease.OpenFileTree;
 import io.chainfs.metadata.state.namespace.DirectoryEntry;
@@ -157,6 +158,10 @@ public final class MetadataState implements StateView {
 
   public UsageReader getUsageReader() {
     return usageReader;
+  }
+
+  public DeferredCloses getDeferredCloses() {
+    return tables.events.deferredCloses();
   }
 
   public EventReader getEventReader() {

@@ -126,12 +126,10 @@ class ObjectTest {
     List.of("open/a/log", "private/file", "quota/file").forEach(this::tryPut);
     fixture.applyCommand(Commands.setAttributes(BUCKET + "/private", "alice", "chainfs", 0700));
     fixture.applyCommand(Commands.setQuota(BUCKET + "/quota", 100, 100));
-    fixture.applyCommand(Commands.appendFile(BUCKET + "/open/a/log"));
     for (String key : listKeys("", "", true, 0)) {
       fixture.applyCommand(wrapChange(createChange(Change.DELETE_OBJECT, key)));
     }
     assertThat(listKeys("", "", true, 0)).containsExactly("private/", "quota/");
-    assertThat(fixture.state.getOpenFiles()).isEmpty();
   }
 
   @Test

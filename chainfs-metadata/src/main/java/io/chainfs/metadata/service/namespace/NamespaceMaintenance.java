@@ -11,6 +11,7 @@ import io.chainfs.metadata.service.context.ServingLoopContext;
 import io.chainfs.metadata.service.runtime.RequestClass;
 import io.chainfs.metadata.service.runtime.ServiceSettings;
 import io.chainfs.metadata.state.StateView;
+import io.chainfs.metadata.state.event.DeferredCloses;
 import io.chainfs.metadata.state.event.EventLog;
 import io.chainfs.metadata.state.query.NamespaceReader;
 import io.chainfs.metadata.state.query.ObjectReader;
@@ -36,6 +37,8 @@ public final class NamespaceMaintenance {
   /** Two intervals stay below the most that one log entry adds to the state's clock. */
   private static final Duration CLOCK_CHECK_INTERVAL = Duration.ofSeconds(25);
 
+  private static final Duration CLOSE_CHECK_INTERVAL = Duration.ofSeconds(1);
+
   private final ServingLoopContext context;
   private final NamespaceReader reader;
   private final Duration interval;
@@ -47,7 +50,11 @@ public final class NamespaceMaintenance {
   private boolean closed;
 
   public NamespaceMaintenance(
-      ServingLoopContext context, NamespaceReader reader, EventLog events, ObjectReader objects) {
+      ServingLoopContext context,
+      NamespaceReader reader,
+      EventLog events,
+      DeferredCloses deferredCloses,
+      ObjectReader objects) {
     this.context = context;
     this.reader = reader;
     interval = context.getSettings().get(ServiceSettings.EXPIRY_INTERVAL);
@@ -60,6 +67,7 @@ public final class NamespaceMaintenance {
             new Job(this::expireFiles),
             new Job(() -> expireEvents(events)),
             new Job(() -> expireUploads(objects)),
+            new Job(() -> advanceClockForCloses(deferredCloses)),
             new Job(this::advanceClock));
   }
 
@@ -139,6 +147,13 @@ public final class NamespaceMaintenance {
                 .setUseTrash(!trashRetention.isZero()));
   }
 
+  /** Any log entry records the close events that are due, but an idle cluster has none. */
+  private CompletableFuture<Duration> advanceClockForCloses(DeferredCloses deferredCloses) {
+    return deferredCloses.isEmpty()
+        ? completedFuture(CLOSE_CHECK_INTERVAL)
+        : proposeEmptyCommand().thenApply(result -> CLOSE_CHECK_INTERVAL);
+  }
+
   /** Files must also age in an idle cluster that has no retention rule yet. */
   private CompletableFuture<Duration> advanceClock() {
     StateView view = context.getView();
@@ -147,9 +162,12 @@ public final class NamespaceMaintenance {
     if (!idle) {
       return completedFuture(CLOCK_CHECK_INTERVAL);
     }
+    return proposeEmptyCommand().thenApply(result -> CLOCK_CHECK_INTERVAL);
+  }
+
+  private CompletableFuture<CommandResult> proposeEmptyCommand() {
     return proposeCommand(
-            Command.newBuilder().setExpireFiles(ExpireFilesCommand.getDefaultInstance()))
-        .thenApply(result -> CLOCK_CHECK_INTERVAL);
+        Command.newBuilder().setExpireFiles(ExpireFilesCommand.getDefaultInstance()));
   }
 
   private CompletableFuture<CommandResult> proposeCommand(Command.Builder command) {

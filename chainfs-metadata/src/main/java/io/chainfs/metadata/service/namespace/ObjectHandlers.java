@@ -11,6 +11,7 @@ import io.chainfs.metadata.service.context.LeaderContext;
 import io.chainfs.metadata.service.runtime.RequestClass;
 import io.chainfs.metadata.service.runtime.ServiceSettings;
 import io.chainfs.metadata.state.query.ObjectReader;
+import io.chainfs.metadata.state.store.FeatureLevel;
 import io.chainfs.protocol.ObjectMethods;
 import io.chainfs.protocol.RpcMethod;
 import io.chainfs.protocol.message.AccessKey;
@@ -77,6 +78,9 @@ record ObjectHandlers(
 
   private CompletableFuture<FileInfo> changeObject(PeerIdentity peer, ChangeObjectRequest request) {
     ChangeObjectRequest.Builder change = request.toBuilder().clearCall();
+    change.setUseTrash(
+        FeatureLevel.of(context.getView().getSummary()).checksObjectDeletions()
+            && !context.getSettings().get(ServiceSettings.TRASH_RETENTION).isZero());
     if (request.getChange() == ChangeObjectRequest.Change.COMPLETE_UPLOAD) {
       change.setBlockSize(context.getSettings().get(ServiceSettings.BLOCK_SIZE));
     }

@@ -55,6 +55,8 @@ public final class CommandDispatcher {
     // Each command adds at most one client, so expiry keeps up with any load.
     retryCache.expireClients(entry.getCommandsCount() + 16);
     tables.revokedBlocks.expireBlocks(entry.getCommandsCount() + Reclaimer.STEP_SIZE);
+    tables.events.recordDueCloses(
+        entry.getCommandsCount() + Reclaimer.STEP_SIZE, entry.getTimeMillis());
     return results;
   }
 
@@ -106,7 +108,7 @@ public final class CommandDispatcher {
     switch (command.getOperationCase()) {
       case CREATE -> result.setWriter(namespace.createFile(command, timeMillis));
       case CREATE_STAGED -> result.setWriter(namespace.createStagedFile(command, timeMillis));
-      case APPEND_STAGED -> result.setWriter(stagedAppends.startAppend(command));
+      case APPEND_STAGED -> result.setWriter(stagedAppends.startAppend(command, timeMillis));
       case PUBLISH -> {
         OpenFile file = tables.leases.requireStagedFile(caller, command.getPublish().getHandle());
         Arguments.checkRange("openBlockCount", file.getBlockIdsCount(), 0, 0);

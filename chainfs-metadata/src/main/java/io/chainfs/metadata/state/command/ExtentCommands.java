@@ -57,6 +57,7 @@ public final class ExtentCommands {
     for (String path : request.getSourcesList()) {
       ResolvedPath source = namespace.resolvePath(caller, path);
       Inode sourceFile = tables.leases.requireClosedFile(caller, source, Permissions.READ);
+      tables.writerRecords.checkNotSuspended(source);
       source.checkUnlink(caller);
       SnapshotCommands.checkMove(tables, source, target);
       if (!fileIds.add(sourceFile.getFileId())) {

@@ -119,9 +119,16 @@ public final class NamespaceCommands {
         create.getRequest().getFirstBlockCapacity());
   }
 
-  /** Repeats the checks of the creation, because the destination may have changed since. */
   public void publishFile(Caller caller, OpenFile file, PublishRequest request, long timeMillis)
       throws ChainFsException {
+    publishFile(caller, file, request, /* forceTrash= */ false, timeMillis);
+  }
+
+  /** Repeats the checks of the creation, because the destination may have changed since. */
+  void publishFile(
+      Caller caller, OpenFile file, PublishRequest request, boolean forceTrash, long timeMillis)
+      throws ChainFsException {
+    boolean useTrash = forceTrash || file.getStaging().getTrashReplaced();
     Staging staging = file.getStaging();
     ResolvedPath resolved = namespace.resolvePath(caller, request.getPath());
     if (!tables.leases.listStagedFiles(resolved).contains(file)) {
@@ -135,7 +142,7 @@ public final class NamespaceCommands {
     tables.quotas.checkGrowth(
         resolved,
         List.of(),
-        staged.inode().getSealedLength() - getFreedLength(resolved, staging.getTrashReplaced()),
+        staged.inode().getSealedLength() - getFreedLength(resolved, useTrash),
         countMissingEntries(resolved),
         tables.leases.getTree().getUsage(file.getFileId()).reservedBytes());
 
@@ -149,7 +156,7 @@ public final class NamespaceCommands {
             .setOwner(replaced.getOwner())
             .setGroup(replaced.getGroup());
       }
-      removeReplacedEntry(caller, resolved, staging.getTrashReplaced(), timeMillis);
+      removeReplacedEntry(caller, resolved, useTrash, timeMillis);
     }
     tables.leases.removeFile(file.getFileId());
     namespace.removeEntry(staged);
@@ -265,6 +272,7 @@ public final class NamespaceCommands {
         SnapshotCommands.checkDeletion(tables, destination);
       } else {
         tables.leases.checkClosed(destination);
+        tables.writerRecords.checkNotSuspended(destination);
       }
       long freedLength = getFreedLength(destination, trashReplaced);
       tables.quotas.checkGrowth(destination, List.of(source), -freedLength, -1);
@@ -292,7 +300,7 @@ public final class NamespaceCommands {
         namespace.linkChild(
             destinationParent,
             destination.path().getLastName(),
-            tables.counters.recordChange(entry.inode(), timeMillis),
+            recordMove(entry.inode(), timeMillis),
             timeMillis);
     if (tables.leases.getTree().updateParent(entry.getFileId())) {
       tables.unfencedDeletions.recordMovedInode(source);
@@ -338,7 +346,9 @@ public final class NamespaceCommands {
   /** Returns whether a writer is active, suspended or appending at or below {@code inode}. */
   public static boolean containsWriter(Tables tables, Inode inode) {
     return tables.leases.getTree().containsInode(inode.getFileId())
-        || tables.counters.isSuspended(inode);
+        || tables.counters.isSuspended(inode)
+        || (inode.getDirectory()
+            && tables.events.deferredCloses().containsSuspendedFile(inode.getFileId()));
   }
 
   public void restoreEntry(Caller caller, RestoreTrashRequest request, long timeMillis)
@@ -370,10 +380,7 @@ public final class NamespaceCommands {
     DirectoryEntry parent = createAncestors(caller, destination, ancestor, parentMode, timeMillis);
     DirectoryEntry restored =
         namespace.linkChild(
-            parent,
-            destination.path().getLastName(),
-            tables.counters.recordChange(inode, timeMillis),
-            timeMillis);
+            parent, destination.path().getLastName(), recordMove(inode, timeMillis), timeMillis);
     tables.leases.getTree().updateParent(inode.getFileId());
     tables.leases.attachStagedFiles(restored);
     tables.usage.countMove(source, destination);
@@ -456,6 +463,7 @@ public final class NamespaceCommands {
       resolved.checkAbsent();
     } else if (resolved.exists()) {
       tables.leases.requireClosedFile(caller, resolved, Permissions.WRITE);
+      tables.writerRecords.checkNotSuspended(resolved);
       resolved.checkUnlink(caller);
     }
   }
@@ -485,6 +493,13 @@ public final class NamespaceCommands {
     return file;
   }
 
+  private Inode recordMove(Inode inode, long timeMillis) {
+    Inode changed = tables.counters.recordChange(inode, timeMillis);
+    return tables.counters.getFeatureLevel().recordsMoveTimes()
+        ? changed.toBuilder().setMoveTimeMillis(timeMillis).build()
+        : changed;
+  }
+
   private static int getFileMode(CreateRequest request) {
     return request.hasMode() ? request.getMode() : DEFAULT_FILE_MODE;
   }
@@ -494,12 +509,11 @@ public final class NamespaceCommands {
   }
 
   /** Returns the quota that a replacement frees. An entry in the trash still counts. */
-  private static long getFreedLength(ResolvedPath replaced, boolean useTrash) {
+  static long getFreedLength(ResolvedPath replaced, boolean useTrash) {
     return replaced.exists() && !useTrash ? replaced.getLastEntry().inode().getSealedLength() : 0;
   }
 
-  private void removeReplacedEntry(
-      Caller caller, ResolvedPath replaced, boolean useTrash, long timeMillis)
+  void removeReplacedEntry(Caller caller, ResolvedPath replaced, boolean useTrash, long timeMillis)
       throws ChainFsException {
     if (useTrash) {
       trash.moveToTrash(replaced, caller.getUser(), /* expired= */ false, timeMillis);

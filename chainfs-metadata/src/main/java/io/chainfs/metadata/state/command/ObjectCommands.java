@@ -10,6 +10,7 @@ import io.chainfs.metadata.state.namespace.FilePath;
 import io.chainfs.metadata.state.namespace.Namespace;
 import io.chainfs.metadata.state.namespace.Permissions;
 import io.chainfs.metadata.state.namespace.ResolvedPath;
+import io.chainfs.metadata.state.object.AccessLimits;
 import io.chainfs.metadata.state.object.ObjectPath;
 import io.chainfs.metadata.state.store.Arguments;
 import io.chainfs.protocol.ChainFsException;
@@ -56,7 +57,7 @@ final class ObjectCommands {
           case PUT_OBJECT -> putObject(caller, object, request, timeMillis);
           case PUT_DIRECTORY -> putDirectory(caller, object, request.getAttributes(), timeMillis);
           case DELETE_OBJECT -> {
-            deleteObject(caller, object, timeMillis);
+            deleteObject(caller, object, usesTrash(object, request), timeMillis);
             yield Inode.getDefaultInstance();
           }
           case START_UPLOAD -> uploads.startUpload(caller, object, request, timeMillis);
@@ -79,6 +80,17 @@ final class ObjectCommands {
         "attribute size in bytes", attributes.getSerializedSize(), MAX_ATTRIBUTE_BYTES);
   }
 
+  /**
+   * Only an unchanged upload has an ETag. Other content may be a log that its reader has missed.
+   */
+  static boolean usesTrash(ObjectPath object, ChangeObjectRequest request) {
+    Inode inode = object.resolved().getLastEntry().inode();
+    return request.getUseTrash()
+        && object.exists()
+        && !inode.getDirectory()
+        && inode.getObject().getEtag().isEmpty();
+  }
+
   /** Omits the headers, because the retry cache stores the result. */
   private FileInfo describeInode(Inode inode) {
     return Namespace.createFileInfo("", inode, /* open= */ false, tables.counters).toBuilder()
@@ -92,9 +104,11 @@ final class ObjectCommands {
     if (request.getExpectAbsent() && object.exists()) {
       throw new ChainFsException(ErrorCode.PRECONDITION_FAILED, "the object exists: " + path);
     }
-    boolean deletesNothing =
-        request.getChange() == ChangeObjectRequest.Change.DELETE_OBJECT && !object.exists();
-    if (!request.hasExpectedEtag() || deletesNothing) {
+    boolean ignoresEtag =
+        request.getChange() == ChangeObjectRequest.Change.DELETE_OBJECT
+            && !object.exists()
+            && !tables.counters.getFeatureLevel().checksObjectDeletions();
+    if (!request.hasExpectedEtag() || ignoresEtag) {
       return;
     }
     Inode inode = object.requireObject();
@@ -122,16 +136,41 @@ final class ObjectCommands {
         throw new ChainFsException(
             ErrorCode.LEASE_LOST, "lease lost: the file was renamed during the append");
       }
+      Inode target = object.requireObject();
+      if (!restrictFile(target, caller, request).equals(target)) {
+        throw new ChainFsException(
+            ErrorCode.INVALID_ARGUMENT, "an append cannot make its object private");
+      }
       stagedAppends.publishAppend(file, timeMillis);
-      return requireNonNull(namespace.findEntry(targetId)).inode();
+      // As in Amazon S3, an append keeps the headers.
+      DirectoryEntry appended = requireNonNull(namespace.findEntry(targetId));
+      return target.hasObject() && tables.counters.getFeatureLevel().dropsStaleHeaders()
+          ? storeAttributes(
+              appended,
+              ObjectAttributes.newBuilder()
+                  .addAllHeaders(target.getObject().getHeadersList())
+                  .build())
+          : appended.inode();
     }
     PublishRequest publication =
         PublishRequest.newBuilder()
             .setPath(ObjectKeys.getPath(request.getName()))
             .setKeepAttributes(true)
             .build();
-    commands.publishFile(caller, file, publication, timeMillis);
-    return storeAttributes(tables.getEntry(file), request.getAttributes());
+    commands.publishFile(caller, file, publication, usesTrash(object, request), timeMillis);
+    DirectoryEntry entry = tables.getEntry(file);
+    Inode published =
+        restrictFile(entry.inode(), caller, request).toBuilder()
+            .setObject(request.getAttributes())
+            .build();
+    namespace.updateInode(entry, published);
+    return published;
+  }
+
+  private static Inode restrictFile(Inode file, Caller caller, ChangeObjectRequest request) {
+    return request.hasAccessLimit()
+        ? AccessLimits.restrictFile(file, request.getAccessLimit(), caller.getUser())
+        : file;
   }
 
   private Inode putDirectory(
@@ -158,7 +197,7 @@ final class ObjectCommands {
     return inode;
   }
 
-  private void deleteObject(Caller caller, ObjectPath object, long timeMillis)
+  private void deleteObject(Caller caller, ObjectPath object, boolean useTrash, long timeMillis)
       throws ChainFsException {
     if (!object.exists()) {
       return;
@@ -171,6 +210,10 @@ final class ObjectCommands {
       return;
     }
     SnapshotCommands.checkDeletion(tables, resolved);
+    if (!entry.isDirectory() && tables.counters.getFeatureLevel().checksObjectDeletions()) {
+      tables.leases.checkClosed(resolved);
+      tables.writerRecords.checkNotSuspended(resolved);
+    }
     int lastDepth = resolved.getExistingDepth();
     int firstDepth = lastDepth;
     while (firstDepth - 1 > object.bucketDepth()
@@ -188,7 +231,13 @@ final class ObjectCommands {
     for (int depth = hasWriter ? firstDepth : lastDepth; depth >= firstDepth; depth--) {
       String path = getAncestor(resolved, depth).path().toString();
       commands.deletePath(
-          caller, DeleteRequest.newBuilder().setPath(path).setRecursive(true).build(), timeMillis);
+          caller,
+          DeleteRequest.newBuilder()
+              .setPath(path)
+              .setRecursive(true)
+              .setUseTrash(useTrash && depth == lastDepth)
+              .build(),
+          timeMillis);
     }
   }
 

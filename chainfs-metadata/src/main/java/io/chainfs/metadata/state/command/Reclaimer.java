@@ -96,6 +96,9 @@ public final class Reclaimer {
     tables.leases.removeFile(file.getFileId());
     tables.namespace.removeEntry(entry);
     releaseInode(entry.inode(), SnapshotScope.getDefaultInstance());
+    if (file.getStaging().getAppend()) {
+      tables.events.recordAppendDiscard(file.getStaging().getDirectoryId());
+    }
   }
 
   /** Closes one step's open files at or below an unlinked inode, and records their blocks. */

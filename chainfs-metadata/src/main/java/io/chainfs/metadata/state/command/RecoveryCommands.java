@@ -251,6 +251,7 @@ public final class RecoveryCommands {
     }
     if (command.getResumingWriterId().isEmpty()) {
       tables.writerRecords.revokeResumption(resolved.getLastEntry());
+      tables.events.recordRevocation(inode.getFileId());
     } else {
       WriterRecords.checkResume(resolved, command.getResumingWriterId());
     }

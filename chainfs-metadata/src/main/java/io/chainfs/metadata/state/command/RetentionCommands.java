@@ -61,6 +61,7 @@ public final class RetentionCommands {
       RetentionRule rule = tables.retention.findEffectiveRule(resolved);
       boolean useTrash = rule != null && command.getUseTrash() && !rule.getSkipTrash();
       if (rule == null
+          || tables.writerRecords.isProtected(file)
           || !RetentionTable.isExpired(file, rule, timeMillis)
           || !isAgeConfirmed(file, rule, useTrash ? timeMillis : slewedMillis)) {
         continue;

@@ -34,7 +34,7 @@ public final class StagedAppendCommands {
   }
 
   /** Leaves the target's inode unchanged, so that a discarded append has no effect. */
-  public OpenWriterResponse startAppend(Command command) throws ChainFsException {
+  public OpenWriterResponse startAppend(Command command, long timeMillis) throws ChainFsException {
     AppendCommand append = command.getAppendStaged();
     ResolvedPath resolved = tables.namespace.resolvePath(command.getCaller(), append.getPath());
     Inode target =
@@ -51,6 +51,7 @@ public final class StagedAppendCommands {
             .build();
     tables.counters.addInodeCount(staged, 1);
     tables.namespace.addEntry(DirectoryEntry.createStaged(staged));
+    tables.events.recordAppendStart(target.getFileId(), timeMillis);
     return writers.grantLease(
         command,
         resolved.path(),

@@ -13,6 +13,7 @@ import io.chainfs.metadata.state.deletion.RetentionTable;
 import io.chainfs.metadata.state.deletion.RevokedBlocks;
 import io.chainfs.metadata.state.deletion.TrashTable;
 import io.chainfs.metadata.state.deletion.UnfencedDeletions;
+import io.chainfs.metadata.state.event.DeferredCloses;
 import io.chainfs.metadata.state.event.EventLog;
 import io.chainfs.metadata.state.event.EventReader;
 import io.chainfs.metadata.state.event.EventRecorder;
@@ -85,7 +86,13 @@ public final class Tables {
     fileBlocks = new FileBlockIndex(records, blocks, snapshots, snapshotItems);
     unfencedDeletions = new UnfencedDeletions(records, counters);
     revokedBlocks = new RevokedBlocks(records, counters, unfencedDeletions);
-    events = new EventRecorder(new EventLog(records, counters), namespace, leases, counters);
+    events =
+        new EventRecorder(
+            new EventLog(records, counters),
+            new DeferredCloses(records, namespace, counters),
+            namespace,
+            leases,
+            counters);
     eventReader = new EventReader(events.log(), namespace, counters);
     uploads = new UploadTable(records, usage, counters);
     accessKeys = new AccessKeyTable(records);

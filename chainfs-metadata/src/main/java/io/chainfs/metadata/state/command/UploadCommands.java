@@ -12,6 +12,7 @@ import io.chainfs.metadata.state.namespace.DirectoryEntry;
 import io.chainfs.metadata.state.namespace.Namespace;
 import io.chainfs.metadata.state.namespace.Permissions;
 import io.chainfs.metadata.state.namespace.ResolvedPath;
+import io.chainfs.metadata.state.object.AccessLimits;
 import io.chainfs.metadata.state.object.ObjectPath;
 import io.chainfs.metadata.state.object.UploadTable;
 import io.chainfs.metadata.state.store.Arguments;
@@ -71,7 +72,7 @@ final class UploadCommands {
     tables.counters.addInodeCount(directory, 1);
     namespace.addEntry(
         new DirectoryEntry(Namespace.NO_PARENT_ID, ".upload-" + directory.getFileId(), directory));
-    tables.uploads.addUpload(
+    UploadRecord upload =
         UploadRecord.newBuilder()
             .setInfo(
                 UploadInfo.newBuilder()
@@ -82,7 +83,9 @@ final class UploadCommands {
             .setBucketId(object.getBucket().getFileId())
             .setElapsedMillis(tables.counters.getElapsedMillis())
             .addAllQuotaDirectoryIds(listAncestorIds(resolved))
-            .build());
+            .build();
+    tables.uploads.addUpload(upload);
+    addAccessLimit(upload, request);
     return directory;
   }
 
@@ -118,7 +121,21 @@ final class UploadCommands {
     Inode part = staged.inode().toBuilder().setObject(request.getAttributes()).build();
     namespace.linkChild(directory, name, part, timeMillis);
     tables.uploads.chargeQuotas(upload, addedBytes, addedCount);
+    addAccessLimit(upload, request);
     return part;
+  }
+
+  private void addAccessLimit(UploadRecord upload, ChangeObjectRequest request) {
+    if (request.hasAccessLimit()) {
+      tables.uploads.storeUpload(
+          upload.toBuilder()
+              .setAccessLimit(
+                  upload.hasAccessLimit()
+                      ? AccessLimits.intersectLimits(
+                          upload.getAccessLimit(), request.getAccessLimit())
+                      : request.getAccessLimit())
+              .build());
+    }
   }
 
   Inode completeUpload(
@@ -132,11 +149,12 @@ final class UploadCommands {
     DirectoryEntry ancestor = checkDestination(caller, resolved);
     commands.checkReplacement(caller, resolved, /* overwrite= */ true);
     Inode replaced = resolved.exists() ? resolved.getLastEntry().inode() : null;
+    boolean useTrash = ObjectCommands.usesTrash(object, request);
     long length = parts.stream().mapToLong(part -> part.inode().getSealedLength()).sum();
     checkQuotas(
         upload,
         resolved,
-        length - (replaced == null ? 0 : replaced.getSealedLength()),
+        length - NamespaceCommands.getFreedLength(resolved, useTrash),
         NamespaceCommands.countMissingEntries(resolved),
         0);
 
@@ -153,7 +171,7 @@ final class UploadCommands {
                     .addAllHeaders(directory.inode().getObject().getHeadersList()));
     if (replaced != null) {
       empty.setMode(replaced.getMode()).setOwner(replaced.getOwner()).setGroup(replaced.getGroup());
-      commands.deleteEntry(resolved, timeMillis);
+      commands.removeReplacedEntry(caller, resolved, useTrash, timeMillis);
     }
     Inode file = tables.counters.recordModification(empty, timeMillis).build();
     tables.counters.addInodeCount(file, 1 - parts.size());
@@ -170,6 +188,9 @@ final class UploadCommands {
     int parentMode = Permissions.deriveParentMode(ancestor.inode().getMode(), file.getMode());
     DirectoryEntry parent =
         commands.createAncestors(caller, resolved, ancestor, parentMode, timeMillis);
+    if (upload.hasAccessLimit()) {
+      file = AccessLimits.restrictFile(file, upload.getAccessLimit(), caller.getUser());
+    }
     namespace.linkChild(parent, resolved.path().getLastName(), file, timeMillis);
     tables.events.recordChange(EventType.EVENT_CREATE, file.getFileId(), timeMillis);
     return file;
@@ -177,7 +198,7 @@ final class UploadCommands {
 
   void expireUploads(long retentionMillis) {
     for (UploadRecord upload :
-        tables.uploads.listExpiredUploads(retentionMillis, EXPIRY_STEP_SIZE)) {
+        tables.uploads.listExpiredUploads(namespace, retentionMillis, EXPIRY_STEP_SIZE)) {
       tables.audit.recordMutation(Caller.getDefaultInstance(), "ExpireUpload", upload.getInfo());
       releaseUpload(upload);
     }

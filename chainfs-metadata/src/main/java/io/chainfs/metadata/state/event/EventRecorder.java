@@ -1,5 +1,7 @@
 package io.chainfs.metadata.state.event;
 
+import static io.chainfs.protocol.message.EventType.EVENT_APPEND;
+import static io.chainfs.protocol.message.EventType.EVENT_CLOSE;
 import static io.chainfs.protocol.message.EventType.EVENT_CREATE;
 import static io.chainfs.protocol.message.EventType.EVENT_DELETE;
 import static io.chainfs.protocol.message.EventType.EVENT_PERMISSIONS;
@@ -10,6 +12,7 @@ import io.chainfs.metadata.message.EventRecord;
 import io.chainfs.metadata.message.Inode;
 import io.chainfs.metadata.message.RestrictedDirectory;
 import io.chainfs.metadata.state.lease.LeaseTable;
+import io.chainfs.metadata.state.namespace.DirectoryEntry;
 import io.chainfs.metadata.state.namespace.Namespace;
 import io.chainfs.metadata.state.namespace.ResolvedPath;
 import io.chainfs.metadata.state.store.Counters;
@@ -20,12 +23,73 @@ import java.util.List;
 
 /** Turns the commands' changes of the live tree into events. See journal/watches.md. */
 public record EventRecorder(
-    EventLog log, Namespace namespace, LeaseTable leases, Counters counters) {
+    EventLog log,
+    DeferredCloses deferredCloses,
+    Namespace namespace,
+    LeaseTable leases,
+    Counters counters) {
   private static final int PUBLIC_LISTING_MODE = 0555;
   private static final int PUBLIC_READING_MODE = 0444;
 
-  /** Runs after the change. A staged file or one in the trash has no path, and so no event. */
+  /**
+   * Runs after the change. A suspended file is not complete, so its {@code EVENT_CLOSE} is deferred
+   * until its writer can no longer resume. Followers get an {@code EVENT_APPEND} meanwhile.
+   */
   public void recordChange(EventType type, long fileId, long timeMillis) {
+    if (defersCloses() && (type == EVENT_CLOSE || type == EVENT_APPEND)) {
+      deferredCloses.removeFile(fileId);
+    }
+    boolean deferred = type == EVENT_CLOSE && defersCloses() && deferSuspendedClose(fileId);
+    addEvent(deferred ? EVENT_APPEND : type, fileId, timeMillis);
+  }
+
+  /** Runs after an atomic append to the file has started. */
+  public void recordAppendStart(long fileId, long timeMillis) {
+    if (defersCloses()) {
+      addEvent(EVENT_APPEND, fileId, timeMillis);
+    }
+  }
+
+  /** Runs after an atomic append to the file was discarded. */
+  public void recordAppendDiscard(long fileId) {
+    if (defersCloses() && !deferSuspendedClose(fileId)) {
+      deferredCloses.storeFile(fileId, counters.getElapsedMillis());
+    }
+  }
+
+  /** Runs after the file's writer has lost its right to resume. */
+  public void recordRevocation(long fileId) {
+    if (deferredCloses.containsFile(fileId)) {
+      deferredCloses.storeFile(fileId, counters.getElapsedMillis());
+    }
+  }
+
+  /** Records up to {@code limit} deferred events. A new writer's end has its own event. */
+  public void recordDueCloses(int limit, long timeMillis) {
+    for (long fileId : deferredCloses.listDueFileIds(limit)) {
+      deferredCloses.removeFile(fileId);
+      if (leases.findWriter(fileId) == null) {
+        addEvent(EVENT_CLOSE, fileId, timeMillis);
+      }
+    }
+  }
+
+  /** Returns false if the file is not suspended. */
+  private boolean deferSuspendedClose(long fileId) {
+    DirectoryEntry entry = namespace.findEntry(fileId);
+    if (entry == null || !counters.isSuspended(entry.inode())) {
+      return false;
+    }
+    deferredCloses.storeFile(fileId, entry.inode().getWriterOrigin().getResumeDeadlineMillis() + 1);
+    return true;
+  }
+
+  private boolean defersCloses() {
+    return counters.getFeatureLevel().protectsSuspendedFiles();
+  }
+
+  /** A staged file or one in the trash has no path, and so no event. */
+  private void addEvent(EventType type, long fileId, long timeMillis) {
     ResolvedPath resolved = isEnabled() ? namespace.findPath(fileId) : null;
     if (resolved != null && !resolved.isInTrash()) {
       log.addRecord(createRecord(type, resolved, timeMillis));
@@ -90,6 +154,10 @@ public record EventRecorder(
   private EventRecord.Builder createRecord(EventType type, ResolvedPath resolved, long timeMillis) {
     Inode inode = resolved.getLastEntry().inode();
     boolean closed = !inode.getDirectory() && !leases.isOpen(inode.getFileId());
+    boolean closePending =
+        defersCloses()
+            && (leases.findWriter(inode.getFileId()) != null
+                || deferredCloses.containsFile(inode.getFileId()));
     return EventRecord.newBuilder()
         .setEvent(
             NamespaceEvent.newBuilder()
@@ -101,7 +169,7 @@ public record EventRecorder(
                 .setTruncationCount(counters.getTruncationCount(inode))
                 .setSuspended(closed && counters.isSuspended(inode))
                 .setTimeMillis(timeMillis))
-        .setClosed(closed)
+        .setClosed(closed && !closePending)
         .addAllPathRestrictions(listRestrictions(resolved));
   }
 

@@ -1,5 +1,6 @@
 package io.chainfs.metadata.state.lease;
 
+import static io.chainfs.protocol.message.ErrorCode.LEASE_HELD;
 import static io.chainfs.protocol.message.ErrorCode.LEASE_LOST;
 
 import io.chainfs.metadata.message.Inode;
@@ -49,6 +50,21 @@ public final class WriterRecords {
       throw new ChainFsException(
           LEASE_LOST,
           "cannot resume " + resolved.path() + ": its writer was absent for over lease.timeout");
+    }
+  }
+
+  /** Returns whether the file is suspended, and so must be neither replaced nor expired. */
+  public boolean isProtected(Inode file) {
+    return counters.getFeatureLevel().protectsSuspendedFiles() && counters.isSuspended(file);
+  }
+
+  public void checkNotSuspended(ResolvedPath resolved) throws ChainFsException {
+    if (isProtected(resolved.requireFile().inode())) {
+      throw new ChainFsException(
+          LEASE_HELD,
+          "the writer of "
+              + resolved.path()
+              + " has disconnected, and may resume within lease.timeout unless its lease is recovered");
     }
   }
 

@@ -85,15 +85,25 @@ public final class Namespace {
         .build();
   }
 
-  /** Returns {@code file} as it must be stored before its content can change. */
+  /**
+   * Returns {@code file} as it must be stored before its content can change. S3's user metadata may
+   * have the old content's digest or time, and an empty file keeps nothing of its old content.
+   */
   public static Inode countEdit(Inode file, Counters counters) {
     if (!counters.getFeatureLevel().countsEdits()) {
       return file;
     }
     Inode.Builder edited = file.toBuilder().setEditCount(file.getEditCount() + 1);
     if (file.hasObject()) {
-      edited.setObject(
-          ObjectAttributes.newBuilder().addAllHeaders(file.getObject().getHeadersList()));
+      boolean keepsAll = !counters.getFeatureLevel().dropsStaleHeaders();
+      ObjectAttributes.Builder attributes = ObjectAttributes.newBuilder();
+      for (ObjectAttributes.Header header : file.getObject().getHeadersList()) {
+        if (keepsAll
+            || (file.getSealedLength() > 0 && !header.getName().startsWith("x-amz-meta-"))) {
+          attributes.addHeaders(header);
+        }
+      }
+      edited.setObject(attributes);
     }
     return edited.build();
   }

@@ -18,6 +18,15 @@ import java.util.Locale;
  * @param entries the root and the entries of the longest existing prefix of the path
  */
 public record ResolvedPath(FilePath path, List<DirectoryEntry> entries) {
+  /** Returns the time of the last move of an existing entry of the path, or 0. */
+  public long getMoveTimeMillis() {
+    long timeMillis = 0;
+    for (DirectoryEntry entry : entries) {
+      timeMillis = Math.max(timeMillis, entry.inode().getMoveTimeMillis());
+    }
+    return timeMillis;
+  }
+
   public boolean exists() {
     return getExistingDepth() == path.getDepth();
   }

@@ -3,6 +3,7 @@ package io.chainfs.metadata.state.object;
 import io.chainfs.metadata.message.Caller;
 import io.chainfs.metadata.message.UploadRecord;
 import io.chainfs.metadata.message.UsageRecord;
+import io.chainfs.metadata.state.namespace.Namespace;
 import io.chainfs.metadata.state.namespace.Permissions;
 import io.chainfs.metadata.state.namespace.UsageTable;
 import io.chainfs.metadata.state.store.Counters;
@@ -13,6 +14,7 @@ import io.chainfs.protocol.ChainFsException;
 import io.chainfs.protocol.message.ErrorCode;
 import io.chainfs.protocol.message.ListUploadsRequest;
 import io.chainfs.protocol.message.UploadInfo;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.stream.Stream;
@@ -27,8 +29,13 @@ public record UploadTable(RecordStore records, UsageTable usage, Counters counte
     return String.format(Locale.ROOT, "%05d", partNumber);
   }
 
-  public void addUpload(UploadRecord upload) {
+  /** Updates neither the index nor the quotas. */
+  public void storeUpload(UploadRecord upload) {
     records.put(Table.UPLOADS, Table.UPLOADS.createKey(upload.getInfo().getUploadId()), upload);
+  }
+
+  public void addUpload(UploadRecord upload) {
+    storeUpload(upload);
     listIndexKeys(upload).forEach(key -> records.put(Table.UPLOAD_INDEX, key, upload.getInfo()));
     // chargeQuotas takes an absent record for a freed directory.
     upload.getQuotaDirectoryIdsList().forEach(id -> usage.storeUsage(id, usage.getUsageBelow(id)));
@@ -88,14 +95,50 @@ public record UploadTable(RecordStore records, UsageTable usage, Counters counte
     return upload;
   }
 
-  /** Uses the state's monotonic clock, so a wrong wall clock aborts nothing. */
-  public List<UploadRecord> listExpiredUploads(long retentionMillis, int limit) {
+  /**
+   * Lists the uploads that are too old, or else those whose bucket is deleted. Uses the state's
+   * monotonic clock, so a wrong wall clock aborts nothing.
+   */
+  public List<UploadRecord> listExpiredUploads(
+      Namespace namespace, long retentionMillis, int limit) {
     Key prefix = Table.UPLOADS.prefix();
-    return records.scan(Table.UPLOADS, prefix, prefix.getPrefixEnd(), limit).stream()
-        .map(RecordStore.Row::value)
-        .filter(
-            upload -> counters.getElapsedMillis() - upload.getElapsedMillis() >= retentionMillis)
-        .toList();
+    List<UploadRecord> uploads =
+        records.scan(Table.UPLOADS, prefix, prefix.getPrefixEnd(), limit).stream()
+            .map(RecordStore.Row::value)
+            .filter(
+                upload ->
+                    counters.getElapsedMillis() - upload.getElapsedMillis() >= retentionMillis)
+            .toList();
+    return uploads.isEmpty() && counters.getFeatureLevel().checksObjectDeletions()
+        ? listOrphanedUploads(namespace, limit)
+        : uploads;
+  }
+
+  /** Lists uploads that no call can reach anymore. Costs one seek for each bucket with uploads. */
+  private List<UploadRecord> listOrphanedUploads(Namespace namespace, int limit) {
+    List<UploadRecord> uploads = new ArrayList<>();
+    Key prefix = Table.UPLOAD_INDEX.prefix();
+    Key start = prefix;
+    while (uploads.size() < limit) {
+      List<RecordStore.Row<UploadInfo>> rows =
+          records.scan(Table.UPLOAD_INDEX, start, prefix.getPrefixEnd(), 1);
+      if (rows.isEmpty()) {
+        break;
+      }
+      long bucketId = rows.get(0).key().getLongAfter(prefix);
+      if (namespace.findPath(bucketId) == null) {
+        Key bucketKey = createBucketKey(bucketId, "");
+        records
+            .scan(Table.UPLOAD_INDEX, bucketKey, bucketKey.getPrefixEnd(), limit - uploads.size())
+            .forEach(
+                row ->
+                    uploads.add(
+                        records.getExisting(
+                            Table.UPLOADS, Table.UPLOADS.createKey(row.value().getUploadId()))));
+      }
+      start = Table.UPLOAD_INDEX.createKey(bucketId + 1);
+    }
+    return uploads;
   }
 
   public List<UploadInfo> listUploads(

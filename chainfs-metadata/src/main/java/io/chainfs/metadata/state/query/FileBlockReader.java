@@ -124,6 +124,10 @@ public final class FileBlockReader {
     if (file.hasObject() && !request.getLengthOnly()) {
       info = info.toBuilder().setObject(file.getObject()).build();
     }
+    long moveTimeMillis = resolved.getMoveTimeMillis();
+    if (moveTimeMillis != 0) {
+      info = info.toBuilder().setMoveTimeMillis(moveTimeMillis).build();
+    }
     return createBlockPage(
         LocateBlocksResponse.newBuilder().setFile(info).setHasMore(hasMore), extents);
   }

@@ -6,6 +6,7 @@ import io.chainfs.metadata.state.command.Tables;
 import io.chainfs.metadata.state.namespace.DirectoryEntry;
 import io.chainfs.metadata.state.namespace.Namespace;
 import io.chainfs.metadata.state.namespace.Permissions;
+import io.chainfs.metadata.state.namespace.ResolvedPath;
 import io.chainfs.metadata.state.object.KeyOrderScan;
 import io.chainfs.metadata.state.object.ObjectPath;
 import io.chainfs.protocol.ChainFsException;
@@ -39,9 +40,10 @@ final class ObjectListing {
     pageSize = NamespaceReader.getPageSize(request.getLimit());
   }
 
-  ListDirectoryResponse readPage(DirectoryEntry bucket) throws ChainFsException {
+  ListDirectoryResponse readPage(ResolvedPath bucket) throws ChainFsException {
     String directoryKey = ObjectKeys.getDirectoryKey(request.getPrefix());
-    Inode directory = bucket.inode();
+    Inode directory = bucket.getLastEntry().inode();
+    long moveTimeMillis = bucket.getMoveTimeMillis();
     for (int start = 0; start < directoryKey.length(); ) {
       int end = directoryKey.indexOf('/', start);
       Permissions.checkAccess(caller, directory, Permissions.EXECUTE, getPath(directoryKey));
@@ -57,13 +59,18 @@ final class ObjectListing {
       if (directory == null || !directory.getDirectory()) {
         return page.build();
       }
+      moveTimeMillis = Math.max(moveTimeMillis, directory.getMoveTimeMillis());
       start = end + 1;
     }
-    addDirectory(directory, directoryKey, request.getPrefix().substring(directoryKey.length()));
+    addDirectory(
+        directory,
+        directoryKey,
+        request.getPrefix().substring(directoryKey.length()),
+        moveTimeMillis);
     return page.build();
   }
 
-  private void addDirectory(Inode directory, String key, String namePrefix)
+  private void addDirectory(Inode directory, String key, String namePrefix, long moveTimeMillis)
       throws ChainFsException {
     String startAfter = request.getStartAfter();
     boolean containsStart = startAfter.startsWith(key);
@@ -71,7 +78,7 @@ final class ObjectListing {
       return;
     }
     if (!containsStart && namePrefix.isEmpty() && ObjectPath.isObject(directory)) {
-      addEntry(key, directory);
+      addEntry(key, directory, moveTimeMillis);
     }
     // Skipping an unreadable directory would make a client delete its copy of those keys.
     Permissions.checkAccess(
@@ -89,10 +96,11 @@ final class ObjectListing {
         return;
       }
       String childKey = key + KeyOrderScan.getKey(child);
+      long childMoveTimeMillis = Math.max(moveTimeMillis, child.inode().getMoveTimeMillis());
       if (child.isDirectory() && request.getRecursive() && !isFull()) {
-        addDirectory(child.inode(), childKey, "");
+        addDirectory(child.inode(), childKey, "", childMoveTimeMillis);
       } else if (ObjectKeys.compareKeys(childKey, startAfter) > 0) {
-        addEntry(childKey, child.inode());
+        addEntry(childKey, child.inode(), childMoveTimeMillis);
       }
     }
   }
@@ -103,7 +111,7 @@ final class ObjectListing {
         || (page.getEntriesCount() > 0 && directoryCount > MAX_DIRECTORY_COUNT);
   }
 
-  private void addEntry(String key, Inode inode) {
+  private void addEntry(String key, Inode inode, long moveTimeMillis) {
     if (isFull()) {
       page.setHasMore(true);
       return;
@@ -111,7 +119,8 @@ final class ObjectListing {
     keyChars += key.length();
     boolean open = tables.leases.findWriter(inode.getFileId()) != null;
     FileInfo.Builder entry =
-        Namespace.createFileInfo(key, inode, open, tables.counters).toBuilder();
+        Namespace.createFileInfo(key, inode, open, tables.counters).toBuilder()
+            .setMoveTimeMillis(moveTimeMillis);
     // A digest would reveal the content of a short file.
     if (inode.hasObject() && Permissions.getMissingAccess(caller, inode, Permissions.READ) == 0) {
       entry.setObject(ObjectAttributes.newBuilder().setEtag(inode.getObject().getEtag()));

@@ -34,7 +34,9 @@ public record ObjectReader(Tables tables) {
     ObjectPath object = ObjectPath.resolve(tables.namespace, caller, name);
     Inode inode = object.requireObject();
     Permissions.checkAccess(caller, inode, Permissions.READ, object.resolved().path());
-    return describeInode(name.getKey(), inode);
+    return describeInode(name.getKey(), inode).toBuilder()
+        .setMoveTimeMillis(object.resolved().getMoveTimeMillis())
+        .build();
   }
 
   public ListDirectoryResponse listObjects(Caller caller, ListObjectsRequest request)
@@ -46,7 +48,7 @@ public record ObjectReader(Tables tables) {
   public ListUploadsResponse listUploads(Caller caller, ListUploadsRequest request)
       throws ChainFsException {
     int pageSize = NamespaceReader.getPageSize(request.getLimit());
-    long bucketId = requireBucket(caller, request.getBucket()).getFileId();
+    long bucketId = requireBucket(caller, request.getBucket()).getLastEntry().getFileId();
     List<UploadInfo> uploads = tables.uploads.listUploads(caller, bucketId, request, pageSize + 1);
     return ListUploadsResponse.newBuilder()
         .addAllUploads(uploads.subList(0, Math.min(pageSize, uploads.size())))
@@ -76,19 +78,19 @@ public record ObjectReader(Tables tables) {
   }
 
   public boolean hasExpiredUploads(long retentionMillis) {
-    return !tables.uploads.listExpiredUploads(retentionMillis, 1).isEmpty();
+    return !tables.uploads.listExpiredUploads(tables.namespace, retentionMillis, 1).isEmpty();
   }
 
   public AccessKeyTable getAccessKeys() {
     return tables.accessKeys;
   }
 
-  private DirectoryEntry requireBucket(Caller caller, String bucket) throws ChainFsException {
+  private ResolvedPath requireBucket(Caller caller, String bucket) throws ChainFsException {
     ResolvedPath resolved = tables.namespace.resolvePath(caller, bucket);
     if (!resolved.exists() || !resolved.getLastEntry().isDirectory()) {
       throw ObjectPath.createAbsentBucketError(bucket);
     }
-    return resolved.getLastEntry();
+    return resolved;
   }
 
   private FileInfo describeInode(String path, Inode inode) {

@@ -41,7 +41,8 @@ public final class RetentionScan {
             return false;
           }
           if (exceedsMaxAge(child.inode(), rule, timeMillis, minUnrecordedAgeMillis)
-              && tables.leases.findWriter(child.getFileId()) == null) {
+              && tables.leases.findWriter(child.getFileId()) == null
+              && !tables.counters.isSuspended(child.inode())) {
             fileIds.add(child.getFileId());
           }
           return child.isDirectory() && tables.retention.findRule(child.getFileId()) == null;

@@ -41,6 +41,9 @@ public enum FeatureLevel {
 
   /** Omits what levels 2 to 4 have added, because no leader serves below level 4. */
   public static FeatureLevel getRequiredLevel(Command command) {
+    if (command.getChangeObject().hasAccessLimit()) {
+      return LEVEL_6;
+    }
     FeatureLevel level = getOperationLevel(command);
     return command.getCall().getPreconditionsCount() > 0 && !level.isAtLeast(LEVEL_5)
         ? LEVEL_5
@@ -311,6 +314,32 @@ public enum FeatureLevel {
 
   /** An inode has a change time, and a close can store the time of the last write. */
   public boolean recordsChangeTimes() {
+    return isAtLeast(LEVEL_6);
+  }
+
+  /**
+   * A suspended file is neither replaced nor expired. Its close event, and that of a file with an
+   * atomic append, waits for the writer's end.
+   */
+  public boolean protectsSuspendedFiles() {
+    return isAtLeast(LEVEL_6);
+  }
+
+  /**
+   * S3 deletes no file with a writer, a conditional deletion needs an object, and an upload expires
+   * with its bucket.
+   */
+  public boolean checksObjectDeletions() {
+    return isAtLeast(LEVEL_6);
+  }
+
+  /** An edit outside S3 drops the S3 headers that describe the old content. */
+  public boolean dropsStaleHeaders() {
+    return isAtLeast(LEVEL_6);
+  }
+
+  /** A rename or a restore from the trash sets {@code Inode.move_time_millis}. */
+  public boolean recordsMoveTimes() {
     return isAtLeast(LEVEL_6);
   }
 

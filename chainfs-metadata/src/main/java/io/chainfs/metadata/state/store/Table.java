@@ -41,7 +41,7 @@ import io.chainfs.protocol.message.UploadInfo;
  * <pre>
  * S, a        none
  * D           parent ID, name
- * I, O, o     file ID
+ * I, O, o, c  file ID
  * F           file ID, end offset; from a file's second sealed block on
  * G           file ID, block index; the value is the file offset
  * A, L, r     directory ID
@@ -145,6 +145,8 @@ public record Table<M extends MessageLite>(
       new Table<>('u', UsageRecord.class, UsageRecord.parser(), false);
   public static final Table<Int64Record> DEFERRED_DELETIONS =
       new Table<>('o', Int64Record.class, Int64Record.parser(), false);
+  public static final Table<Int64Record> DEFERRED_CLOSES =
+      new Table<>('c', Int64Record.class, Int64Record.parser(), false);
   static final Table<QueueBounds> QUEUE_BOUNDS =
       new Table<>('Q', QueueBounds.class, QueueBounds.parser(), true);
   static final Table<Int64Record> ROW_COUNTS =

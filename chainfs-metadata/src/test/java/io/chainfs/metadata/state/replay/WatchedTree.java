@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.chainfs.metadata.message.Caller;
 import io.chainfs.metadata.state.MetadataState;
+import io.chainfs.metadata.state.store.FeatureLevel;
 import io.chainfs.protocol.ChainFsException;
 import io.chainfs.protocol.message.EventType;
 import io.chainfs.protocol.message.FileInfo;
@@ -39,7 +40,7 @@ public final class WatchedTree {
       NamespaceEvent event = events.get(index);
       assertThat(event.getCursor()).isGreaterThan(lastCursor);
       lastCursor = event.getCursor();
-      if (applyEvent(event)) {
+      if (applyEvent(event, FeatureLevel.of(state.getSummary()).protectsSuspendedFiles())) {
         if (index + 1 < events.size()) {
           // The content of the moved directory at that instant is unknown.
           entries = expected;
@@ -52,7 +53,7 @@ public final class WatchedTree {
   }
 
   /** Returns whether the event's directory needs a listing. */
-  private boolean applyEvent(NamespaceEvent event) {
+  private boolean applyEvent(NamespaceEvent event, boolean defersCloses) {
     String path = event.getPath();
     boolean ancestor = rootPath.startsWith(path + "/");
     Entry previous = entries.get(path);
@@ -69,8 +70,14 @@ public final class WatchedTree {
         }
         return event.getDirectory() && event.getMoved();
       }
-      case EVENT_CLOSE, EVENT_TRUNCATE ->
-          entries.put(path, new Entry(event.getFileId(), false, event.getLength()));
+      case EVENT_CLOSE, EVENT_TRUNCATE -> {
+        boolean incomplete = defersCloses && event.getSuspended();
+        assertThat(incomplete && event.getType() == EventType.EVENT_CLOSE)
+            .as("%s", event)
+            .isFalse();
+        entries.put(
+            path, new Entry(event.getFileId(), false, incomplete ? OPEN : event.getLength()));
+      }
       case EVENT_APPEND -> {
         assertThat(previous.length()).as("length before %s", event).isIn(OPEN, event.getLength());
         entries.put(path, new Entry(event.getFileId(), false, OPEN));
@@ -106,7 +113,10 @@ public final class WatchedTree {
 
   private void addSubtree(
       MetadataState state, String path, FileInfo file, Map<String, Entry> tree) {
-    boolean open = state.getOpenFiles().containsKey(file.getFileId());
+    boolean open =
+        FeatureLevel.of(state.getSummary()).protectsSuspendedFiles()
+            ? file.getOpen() || file.getSuspended()
+            : state.getOpenFiles().containsKey(file.getFileId());
     tree.put(
         path,
         new Entry(file.getFileId(), file.getDirectory(), open ? OPEN : file.getSealedLength()));
