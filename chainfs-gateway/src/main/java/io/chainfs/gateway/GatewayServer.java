@@ -48,6 +48,7 @@ public final class GatewayServer implements Closeable {
       Authenticator authenticator,
       GatewayLimits limits,
       String s3Root,
+      List<String> s3Names,
       Duration pingInterval) {
     this.clients = clients;
     probe = new ClusterProbe(clients.getOwnClient());
@@ -75,10 +76,11 @@ public final class GatewayServer implements Closeable {
             clients,
             meters,
             new Semaphore(limits.getUnsentPageBytes()),
-            new Semaphore(limits.getLargeBufferCount()));
+            new Semaphore(limits.getLargeBufferCount()),
+            probe::isReady);
     streams = new StreamEndpoint(context, pingInterval);
     RequestRouter router = new RequestRouter(context, authenticator, streams);
-    S3Router s3Router = new S3Router(context, s3Root);
+    S3Router s3Router = new S3Router(context, s3Root, s3Names);
     runningRequests.setHandler(new Handler.Sequence(s3Router, router));
     server.setHandler(
         new Handler.Sequence(new MonitoringHandler(context, meters, probe), runningRequests));
@@ -91,7 +93,7 @@ public final class GatewayServer implements Closeable {
 
   public static GatewayServer start(String uri, String listenAddress, Settings settings)
       throws IOException {
-    return start(uri, listenAddress, null, "/", settings, DEFAULT_PING_INTERVAL);
+    return start(uri, listenAddress, null, "/", List.of(), settings, DEFAULT_PING_INTERVAL);
   }
 
   /**
@@ -99,6 +101,7 @@ public final class GatewayServer implements Closeable {
    *
    * @param listenAddress the address of WebHDFS, or null for none
    * @param s3Address the address of the S3 endpoint, or null for none
+   * @param s3Names its host names besides localhost and those of its certificate
    * @param settings client settings and {@code security.insecure}
    * @param pingInterval the time between the pings of a stream
    */
@@ -107,6 +110,7 @@ public final class GatewayServer implements Closeable {
       @Nullable String listenAddress,
       @Nullable String s3Address,
       String s3Root,
+      List<String> s3Names,
       Settings settings,
       Duration pingInterval)
       throws IOException {
@@ -117,7 +121,7 @@ public final class GatewayServer implements Closeable {
         GatewayLimits.createForRuntime(authenticator.getSslContextFactory() != null);
     GatewayServer gateway =
         new GatewayServer(
-            new ClientPool(uri, settings), authenticator, limits, s3Root, pingInterval);
+            new ClientPool(uri, settings), authenticator, limits, s3Root, s3Names, pingInterval);
     int headerBytes =
         limits.getLargeHeaderBytes() / (address != null && s3SocketAddress != null ? 2 : 1);
     try {

@@ -4,6 +4,7 @@ import io.chainfs.gateway.s3.S3Endpoint;
 import io.chainfs.gateway.support.GatewayContext;
 import io.chainfs.gateway.support.RemoteError;
 import io.chainfs.gateway.support.Tasks;
+import java.util.List;
 import org.eclipse.jetty.server.Handler;
 import org.eclipse.jetty.server.Request;
 import org.eclipse.jetty.server.Response;
@@ -16,8 +17,8 @@ final class S3Router extends Handler.Abstract {
 
   private final S3Endpoint endpoint;
 
-  S3Router(GatewayContext context, String root) {
-    endpoint = new S3Endpoint(context, root);
+  S3Router(GatewayContext context, String root, List<String> hostNames) {
+    endpoint = new S3Endpoint(context, root, hostNames);
   }
 
   static boolean isS3Request(Request request) {

@@ -48,6 +48,7 @@ class WebHdfsClientIT {
         verifyLegacyBlockLocations(fileSystem, file);
         verifyNamespaceOperations(fileSystem, directory, file);
         verifyShell(fileSystem);
+        verifyReaderStaysInItsVersion(fileSystem);
       }
     }
   }
@@ -96,6 +97,26 @@ class WebHdfsClientIT {
                     .extracting(BlockLocation::getLength)
                     .isEqualTo((long) BLOCK_BYTES))
         .allSatisfy(block -> assertThat(block.toString().split(",")).hasSize(5));
+  }
+
+  private static void verifyReaderStaysInItsVersion(FileSystem fileSystem) throws IOException {
+    Path file = new Path("/webhdfs-replaced");
+    try (OutputStream output = fileSystem.create(file)) {
+      output.write(new byte[] {1, 1, 1});
+    }
+    try (FSDataInputStream input = fileSystem.open(file)) {
+      assertThat(input.read()).isOne();
+      try (OutputStream output = fileSystem.append(file)) {
+        output.write(1);
+      }
+      input.seek(0);
+      assertThat(input.read()).isOne();
+      try (OutputStream output = fileSystem.create(file)) {
+        output.write(new byte[] {2, 2, 2});
+      }
+      input.seek(2);
+      assertThatThrownBy(input::read).isInstanceOf(IOException.class);
+    }
   }
 
   private static void verifyShell(FileSystem fileSystem) throws Exception {

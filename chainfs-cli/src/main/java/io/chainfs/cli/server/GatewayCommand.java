@@ -10,6 +10,7 @@ import io.chainfs.transport.TransportSettings;
 import io.chainfs.transport.netty.Addresses;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.stream.Collectors;
@@ -51,6 +52,14 @@ public final class GatewayCommand extends ClientCommand {
           "The directory whose subdirectories are the buckets. Default: ${DEFAULT-VALUE}.")
   String s3Root = "/";
 
+  @Option(
+      names = "--s3-name",
+      paramLabel = "HOST",
+      split = ",",
+      description =
+          "A host name of the S3 endpoint besides localhost and those of its certificate. Requests to its subdomains are virtual-hosted, and refused.")
+  List<String> s3Names = List.of();
+
   @Option(names = "--insecure", description = "Allow a non-loopback address without TLS.")
   boolean insecure;
 
@@ -70,6 +79,11 @@ public final class GatewayCommand extends ClientCommand {
     if (!s3Root.startsWith("/")) {
       throw createUsageError("--s3-root=" + s3Root + " is not an absolute path");
     }
+    for (String name : s3Names) {
+      if (!name.matches("[A-Za-z0-9_][A-Za-z0-9_.-]*")) {
+        throw createUsageError("--s3-name='" + name + "' must be a host name without a port");
+      }
+    }
     if (listenAddress == null && s3Address == null) {
       listenAddress = DEFAULT_ADDRESS;
     }
@@ -80,6 +94,7 @@ public final class GatewayCommand extends ClientCommand {
             listenAddress,
             s3Address,
             s3Root,
+            s3Names,
             settings,
             PING_INTERVAL.parse(pingInterval));
     try (Cleanup unused = Cleanup.registerServer("gateway", server)) {

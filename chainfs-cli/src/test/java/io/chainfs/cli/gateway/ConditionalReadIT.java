@@ -3,6 +3,7 @@ package io.chainfs.cli.gateway;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.chainfs.testing.ExpectedFailure;
 import java.io.OutputStream;
 import java.net.http.HttpResponse;
 import java.net.http.HttpResponse.BodyHandlers;
@@ -91,6 +92,18 @@ class ConditionalReadIT extends GatewayTestBase {
     assertThat(readRange("/dated", "If-Unmodified-Since", date).statusCode()).isEqualTo(206);
     assertThat(readRange("/dated", "If-Modified-Since", date).statusCode()).isEqualTo(206);
     assertThat(readRange("/dated", "If-Range", date).body()).isEqualTo("content");
+  }
+
+  /** fsspec's requests. They are the same for a reader that continues and for a new one. */
+  @Test
+  @ExpectedFailure("second range")
+  void rangesWithoutAConditionStayInOneVersion() throws Exception {
+    writeText("/mixed", "old,old");
+    assertThat(sendRequest("GET", "/mixed?op=OPEN&offset=0&length=4", "").body()).isEqualTo("old,");
+    sendRequest("PUT", "/mixed?op=CREATE&overwrite=true", "new,new");
+    assertThat(sendRequest("GET", "/mixed?op=OPEN&offset=4&length=3", "").body())
+        .as("second range")
+        .isNotEqualTo("new");
   }
 
   private static String readTag(String path) throws Exception {

@@ -104,7 +104,7 @@ class StreamEndpointIT extends GatewayTestBase {
       writer.sendRecord("one,");
       writer.awaitAck(4);
     }
-    await().atMost(TIMEOUT).until(() -> !client.getStatus("/unmodified").open());
+    await().atMost(TIMEOUT).until(() -> client.getStatus("/unmodified").suspended());
     Instant expectedTime = Instant.ofEpochSecond(1);
     client.setTimes("/unmodified", expectedTime, null);
 
@@ -156,14 +156,15 @@ class StreamEndpointIT extends GatewayTestBase {
     try (StreamClient writer = connectStream("/absent?op=APPEND&offset=1&writer=" + WRITER_ID)) {
       writer.expectError("FILE_NOT_FOUND");
     }
-    await().atMost(TIMEOUT).until(() -> !client.getStatus("/conflict").open());
+    await().atMost(TIMEOUT).until(() -> client.getStatus("/conflict").suspended());
     assertThat(readText("/conflict")).isEqualTo("other");
   }
 
   @Test
   void followsAcrossNodeFailureAndTakeover() throws Exception {
     writeText("/followed", "a,");
-    try (StreamClient follower = connectStream("/followed?op=FOLLOW&offset=1");
+    long fileId = client.getStatus("/followed").fileId();
+    try (StreamClient follower = connectStream("/followed?op=FOLLOW&offset=1&fileid=" + fileId);
         StreamClient first = connectStream("/followed?op=APPEND")) {
       first.sendRecord("b,");
       first.awaitAck(4);
@@ -249,7 +250,7 @@ class StreamEndpointIT extends GatewayTestBase {
       writer.sendRecord("record");
       writer.awaitAck(6);
     }
-    await().atMost(TIMEOUT).until(() -> !client.getStatus("/edited").open());
+    await().atMost(TIMEOUT).until(() -> client.getStatus("/edited").suspended());
     client.truncate("/edited", 2);
 
     expectRefusal(target + "&offset=6", "LEASE_LOST");
@@ -328,6 +329,44 @@ class StreamEndpointIT extends GatewayTestBase {
     client.truncate("/rewritten", 2);
 
     expectRefusal(target, "FILE_TRUNCATED");
+  }
+
+  @Test
+  void offsetNeedsTheVersionOfItsFile() throws Exception {
+    writeText("/ambiguous", "first,last");
+    assertThat(
+            readResponse(
+                sendRawRequest("GET /stream/v1/ambiguous?op=FOLLOW&offset=1", "Host: localhost")))
+        .contains(" 400 ", "'fileid'");
+    client.truncate("/ambiguous", 2);
+
+    long fileId = client.getStatus("/ambiguous").fileId();
+    expectRefusal("/ambiguous?op=FOLLOW&offset=1&fileid=" + fileId, "FILE_TRUNCATED");
+  }
+
+  @Test
+  void disconnectedWriterLeavesItsFileIncomplete() throws Exception {
+    String target = "/suspended?op=APPEND&writer=" + WRITER_ID;
+    try (StreamClient writer = connectStream(target)) {
+      writer.sendRecord("one,");
+      writer.awaitAck(4);
+    }
+    await().atMost(TIMEOUT).until(() -> client.getStatus("/suspended").suspended());
+    assertThat(sendRequest("GET", "/suspended?op=GETFILESTATUS", "").body())
+        .contains("\"open\":true");
+    assertThat(sendRequest("PUT", "/suspended?op=CREATE&overwrite=true&data=true", "").body())
+        .contains("LEASE_HELD");
+
+    try (StreamClient follower = connectStream("/suspended?op=FOLLOW&events=true")) {
+      assertThat(follower.receiveMessage().has("file_id")).isTrue();
+      await().atMost(TIMEOUT).until(() -> follower.getReceivedText().equals("one,"));
+      try (StreamClient writer = connectStream(target + "&offset=4")) {
+        writer.sendRecord("two");
+        writer.sendText("close");
+        assertThat(follower.receiveMessage().toString())
+            .isEqualTo("{\"length\":7,\"closed\":true}");
+      }
+    }
   }
 
   private static void expectRefusal(String target, String expectedCode) throws Exception {

@@ -118,6 +118,8 @@ class WebHdfsIT extends GatewayTestBase {
     "POST, /kept/file?op=TRUNCATE, 400, newlength",
     "PUT, /kept/file?op=SETPERMISSION&permissions=400, 400, did you mean 'permission'",
     "PUT, /kept/file?op=SETPERMISSION&permission=, 400, invalid permission=",
+    "PUT, /kept/file?op=SETPERMISSION, 400, 'permission'",
+    "PUT, /kept/file?op=SETPERMISSION&permission=null, 400, 'permission'",
     "PUT, /kept/new?op=CREATE&mode=600, 400, did you mean 'permission'",
     "PUT, /kept/new?op=MKDIRS&perm=700, 400, did you mean 'permission'",
     "PUT, /kept/file?op=SETOWNER&owner=bob&grup=logs, 400, did you mean 'group'",
@@ -135,6 +137,24 @@ class WebHdfsIT extends GatewayTestBase {
     assertThat(response.statusCode()).isEqualTo(expectedStatus);
     assertThat(readText("/kept/file")).isEqualTo("kept");
     assertThat(client.listDirectory("/kept")).extracting(FileStatus::mode).containsExactly(0644);
+  }
+
+  /** fsspec ignores the result false. */
+  @Test
+  void refusedRenameIsAnErrorForPythonClients() throws Exception {
+    writeText("/temporary", "new");
+    writeText("/final", "old");
+    String target = "/temporary?op=RENAME&destination=/final";
+    HttpResponse<String> response =
+        HTTP.send(
+            createRequest(target)
+                .header("User-Agent", "python-requests/2.34.2")
+                .PUT(BodyPublishers.noBody())
+                .build(),
+            BodyHandlers.ofString());
+    assertThat(response.statusCode()).isEqualTo(403);
+    assertThat(response.body()).contains("FileAlreadyExistsException");
+    assertThat(sendRequest("PUT", target, "").body()).isEqualTo("{\"boolean\":false}");
   }
 
   @ParameterizedTest

@@ -5,11 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import io.chainfs.cli.cluster.LocalNode;
 import io.chainfs.cli.server.ServerRole;
 import io.chainfs.cli.testing.CommandRunner;
 import io.chainfs.cli.testing.S3Gateway;
 import io.chainfs.client.ChainFsOutputStream;
+import io.chainfs.client.FileStatus;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.Socket;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -21,6 +24,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.MessageDigest;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -29,6 +33,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.UUID;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -41,11 +46,15 @@ import org.junit.jupiter.params.provider.CsvSource;
 import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
 import software.amazon.awssdk.core.ResponseBytes;
 import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
+import software.amazon.awssdk.core.interceptor.Context;
+import software.amazon.awssdk.core.interceptor.ExecutionAttributes;
+import software.amazon.awssdk.core.interceptor.ExecutionInterceptor;
 import software.amazon.awssdk.core.sync.RequestBody;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.model.Bucket;
 import software.amazon.awssdk.services.s3.model.ChecksumMode;
 import software.amazon.awssdk.services.s3.model.CommonPrefix;
+import software.amazon.awssdk.services.s3.model.CompletedPart;
 import software.amazon.awssdk.services.s3.model.GetObjectRequest;
 import software.amazon.awssdk.services.s3.model.GetObjectResponse;
 import software.amazon.awssdk.services.s3.model.ListObjectsV2Response;
@@ -146,6 +155,184 @@ class S3ObjectIT extends S3TestBase {
     assertThat(etags.add(getEtag("log"))).isTrue();
     appendText("log", 4, "six");
     assertThat(etags.add(getEtag("log"))).isTrue();
+  }
+
+  @Test
+  void liveLogIsRecentAndIsNotDeleted() throws IOException {
+    ChainFsOutputStream log = client.openResumable(getPath("log"), UUID.randomUUID());
+    log.write(1);
+    log.flush();
+    for (int round = 0; round < 2; round++) {
+      client.setTimes(getPath("log"), Instant.EPOCH, null);
+      assertThat(listTimes("log")).allMatch(Instant.now().minus(Duration.ofHours(1))::isBefore);
+      assertError(
+          "OperationAborted", () -> s3.deleteObject(request -> request.bucket(bucket).key("log")));
+      log.suspendAsync().join();
+    }
+
+    client.recoverLease(getPath("log"));
+    s3.deleteObject(request -> request.bucket(bucket).key("log"));
+    client.getTrash().restore(getPath("log"));
+    assertThat(getBytes("log")).containsExactly(1);
+  }
+
+  @Test
+  void rangesOfAGrowingLogKeepTheirVersion() throws IOException {
+    try (ChainFsOutputStream log = client.create(getPath("log"))) {
+      log.write("one,".getBytes(UTF_8));
+      log.flush();
+      String etag = getEtag("log");
+      log.write("two".getBytes(UTF_8));
+      log.close();
+      GetObjectRequest read =
+          GetObjectRequest.builder().bucket(bucket).key("log").ifMatch(etag).build();
+      GetObjectRequest rangedRead = read.copy(request -> request.range("bytes=2-"));
+      assertThat(s3.getObjectAsBytes(rangedRead).asUtf8String()).isEqualTo("e,");
+      assertError("PreconditionFailed", () -> s3.getObject(read));
+      client.truncate(getPath("log"), 5);
+      assertError("PreconditionFailed", () -> s3.getObject(rangedRead));
+    }
+  }
+
+  @Test
+  void lastModifiedCoversMovesAndHasAValidYear() throws IOException {
+    putText("old/file", "text");
+    client.setTimes(getPath("old/file"), Instant.ofEpochSecond(1_700_000_000_000L), null);
+    assertThat(listTimes("old/file")).containsOnly(Instant.parse("9999-12-31T23:59:59Z"));
+
+    client.setTimes(getPath("old/file"), Instant.EPOCH, null);
+    client.rename(getPath("old"), getPath("new"));
+    Instant beforeMove = Instant.now().minus(Duration.ofHours(1));
+    assertThat(listTimes("new/file")).allMatch(beforeMove::isBefore);
+    assertThat(
+            s3.getObjectAsBytes(
+                    request -> request.bucket(bucket).key("new/file").ifModifiedSince(beforeMove))
+                .asUtf8String())
+        .isEqualTo("text");
+  }
+
+  @Test
+  void conditionalDeletionNeedsAnObject() {
+    for (String absentKey : List.of("absent", "a//b")) {
+      assertError(
+          "NoSuchKey",
+          () -> s3.deleteObject(request -> request.bucket(bucket).key(absentKey).ifMatch("*")));
+    }
+  }
+
+  @Test
+  void privateContentStaysPrivate() throws IOException {
+    s3.putObject(
+        request -> request.bucket(bucket).key("secret").acl(ObjectCannedACL.PRIVATE),
+        RequestBody.fromString("text"));
+    putText("replaced", "public");
+    s3.copyObject(
+        request ->
+            request
+                .sourceBucket(bucket)
+                .sourceKey("secret")
+                .destinationBucket(bucket)
+                .destinationKey("replaced"));
+    String uploadId =
+        s3.createMultipartUpload(request -> request.bucket(bucket).key("parts")).uploadId();
+    String etag =
+        s3.uploadPartCopy(
+                request ->
+                    request
+                        .sourceBucket(bucket)
+                        .sourceKey("secret")
+                        .destinationBucket(bucket)
+                        .destinationKey("parts")
+                        .uploadId(uploadId)
+                        .partNumber(1))
+            .copyPartResult()
+            .eTag();
+    CompletedPart part = CompletedPart.builder().partNumber(1).eTag(etag).build();
+    s3.completeMultipartUpload(
+        request ->
+            request
+                .bucket(bucket)
+                .key("parts")
+                .uploadId(uploadId)
+                .multipartUpload(upload -> upload.parts(part)));
+
+    assertThat(client.getStatus("/" + bucket).mode()).isEqualTo(0700);
+    assertThat(client.listDirectory("/" + bucket))
+        .extracting(FileStatus::mode)
+        .containsExactly(0600, 0600, 0600);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"scratch.localhost, 400", "A.b.LOCALHOST., 400", "localhost, 403", "other, 403"})
+  void virtualHostedRequestIsRefusedBeforeItsSignatureCounts(String host, int expectedStatus)
+      throws IOException {
+    URI endpoint = gateway.getEndpoint();
+    try (Socket socket = new Socket(endpoint.getHost(), endpoint.getPort())) {
+      String head = "GET /a/b HTTP/1.1\r\nHost: " + host + ":9000\r\nConnection: close\r\n\r\n";
+      socket.getOutputStream().write(head.getBytes(UTF_8));
+      String response = new String(socket.getInputStream().readAllBytes(), UTF_8);
+      assertThat(response).startsWith("HTTP/1.1 " + expectedStatus);
+      assertThat(response.contains("path-style")).isEqualTo(expectedStatus == 400);
+    }
+  }
+
+  @Test
+  void slowCopySendsItsStatusBeforeItFinishes() throws IOException {
+    String etag = putText("source", "text");
+    List<LocalNode> nodes = CLUSTER.getCluster().getNodes(ServerRole.STORAGE);
+    ExecutionInterceptor resumer =
+        new ExecutionInterceptor() {
+          @Override
+          public void afterTransmission(
+              Context.AfterTransmission context, ExecutionAttributes attributes) {
+            assertThat(context.httpResponse().statusCode()).isEqualTo(200);
+            resumeNodes(nodes);
+          }
+        };
+    try (S3Client copier =
+        gateway
+            .configureClient(key)
+            .overrideConfiguration(configuration -> configuration.addExecutionInterceptor(resumer))
+            .build()) {
+      for (LocalNode node : nodes) {
+        node.pause();
+      }
+      assertThat(
+              copier
+                  .copyObject(
+                      request ->
+                          request
+                              .sourceBucket(bucket)
+                              .sourceKey("source")
+                              .destinationBucket(bucket)
+                              .destinationKey("copy"))
+                  .copyObjectResult()
+                  .eTag())
+          .isEqualTo(etag);
+    } finally {
+      resumeNodes(nodes);
+    }
+    assertThat(getText("copy")).isEqualTo("text");
+  }
+
+  private static void resumeNodes(List<LocalNode> nodes) {
+    for (LocalNode node : nodes) {
+      try {
+        node.resume();
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
+    }
+  }
+
+  /** Returns the key's time in a listing, a HEAD and a GET. It must be the bucket's only key. */
+  private List<Instant> listTimes(String objectKey) {
+    return List.of(
+        s3.listObjectsV2(request -> request.bucket(bucket)).contents().get(0).lastModified(),
+        s3.headObject(request -> request.bucket(bucket).key(objectKey)).lastModified(),
+        s3.getObjectAsBytes(request -> request.bucket(bucket).key(objectKey))
+            .response()
+            .lastModified());
   }
 
   @Test

@@ -14,6 +14,9 @@ import org.eclipse.jetty.http.HttpStatus;
 
 /** The calls on buckets, which are the subdirectories of the root. */
 record Buckets(S3Call call) {
+  /** As in Amazon S3, a new bucket is private. */
+  private static final int BUCKET_MODE = 0700;
+
   private static final int MAX_LISTED_COUNT = 10_000;
   private static final int MAX_DOCUMENT_CHARS = 2 << 20;
 
@@ -79,7 +82,7 @@ record Buckets(S3Call call) {
     try {
       call.commitChange(
           () -> {
-            call.client().createDirectory(path, 0755);
+            call.client().createDirectory(path, BUCKET_MODE);
             return path;
           });
     } catch (PathExistsException e) {

@@ -1,5 +1,6 @@
 package io.chainfs.gateway.s3;
 
+import io.chainfs.protocol.ObjectKeys;
 import io.chainfs.protocol.message.FileInfo;
 import java.time.DateTimeException;
 import java.util.Map;
@@ -27,6 +28,23 @@ record Conditions(Map<String, String> headers, String prefix) {
     return etag.length() > 1 && etag.startsWith("\"") && etag.endsWith("\"")
         ? etag.substring(1, etag.length() - 1)
         : etag;
+  }
+
+  /**
+   * Returns the length of the version that a ranged read selects with {@code If-Match}. A log that
+   * has only grown since still has that version as its prefix, so a download in parts can finish.
+   */
+  long selectLength(FileInfo file, long length) {
+    String etag = unquoteEtag(headers.getOrDefault(prefix + "if-match", ""));
+    String suffix = etag.substring(etag.lastIndexOf('-') + 1);
+    if (!headers.containsKey(prefix + "range") || !suffix.matches("[0-9a-f]{1,15}")) {
+      return length;
+    }
+    long prefixLength = Long.parseLong(suffix, 16);
+    boolean derived = file.getObject().getEtag().isEmpty();
+    return derived && prefixLength < length && ObjectKeys.getEtag(file, prefixLength).equals(etag)
+        ? prefixLength
+        : length;
   }
 
   void checkPreconditions(FileInfo file, String etag) throws S3Exception {
@@ -57,9 +75,10 @@ record Conditions(Map<String, String> headers, String prefix) {
     return text == null ? -1 : parseDate(text);
   }
 
-  /** A flush does not advance the modification time, so an open file always counts as modified. */
+  /** A file with a writer can change at any time, so it always counts as modified. */
   private static boolean isModified(FileInfo file, long sinceMillis) {
-    return file.getOpen() || file.getModificationTimeMillis() / 1000 > sinceMillis / 1000;
+    return ObjectTimes.hasWriter(file)
+        || ObjectTimes.getLastModifiedMillis(file) / 1000 > sinceMillis / 1000;
   }
 
   private static boolean isListed(String etags, String etag) {

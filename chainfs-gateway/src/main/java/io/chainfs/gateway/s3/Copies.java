@@ -11,6 +11,7 @@ import io.chainfs.gateway.support.FileReads;
 import io.chainfs.gateway.support.GatewayLimits;
 import io.chainfs.protocol.ChainFsException;
 import io.chainfs.protocol.ObjectKeys;
+import io.chainfs.protocol.message.AccessLimit;
 import io.chainfs.protocol.message.ChangeObjectRequest;
 import io.chainfs.protocol.message.ChangeObjectRequest.Change;
 import io.chainfs.protocol.message.ErrorCode;
@@ -25,7 +26,8 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** CopyObject and UploadPartCopy. A block belongs to one file, so both copy the bytes. */
-record Copies(S3Call call) {
+record Copies(S3Call call, SlowResponse response) {
+  private static final int PUBLIC_READING_MODE = 0044;
   private static final String SOURCE_HEADER = "x-amz-copy-source";
 
   /** Copies one version of the source. {@code input} is null for a directory. */
@@ -37,6 +39,10 @@ record Copies(S3Call call) {
   /** The source was replaced or truncated while it was being read. */
   private static final class SourceChangedException extends IOException {
     private static final long serialVersionUID = 1;
+  }
+
+  Copies(S3Call call) {
+    this(call, new SlowResponse(call.exchange()));
   }
 
   CompletableFuture<?> copyObject() throws IOException {
@@ -68,6 +74,7 @@ record Copies(S3Call call) {
           if (guarded) {
             change.setExpectedEtag(ObjectKeys.getEtag(source, length));
           }
+          limitAccess(change, source);
           Optional<ChecksumAlgorithm> algorithm = selectAlgorithm(source);
           try {
             return describeCopy(
@@ -96,10 +103,23 @@ record Copies(S3Call call) {
                   ? ContentRange.parseCopyRange(rangeHeader.get(), length)
                   : new ContentRange(0, length);
           ChangeObjectRequest.Builder change = part.toBuilder();
+          limitAccess(change, source);
           long blockSize = MultipartUploads.chooseBlockSize(range.length());
           return describeCopy(
               "CopyPartResult", copyRange(input, range, change, algorithm, blockSize), change);
         });
+  }
+
+  /** A limit that the change already has is that of a private ACL, which is the strictest. */
+  private static void limitAccess(ChangeObjectRequest.Builder change, FileInfo source) {
+    if (!change.hasAccessLimit()
+        && (source.getMode() & PUBLIC_READING_MODE) != PUBLIC_READING_MODE) {
+      change.setAccessLimit(
+          AccessLimit.newBuilder()
+              .setMode(source.getMode())
+              .setOwner(source.getOwner())
+              .setGroup(source.getGroup()));
+    }
   }
 
   private Optional<ChecksumAlgorithm> selectAlgorithm(FileInfo source) throws S3Exception {
@@ -113,20 +133,31 @@ record Copies(S3Call call) {
     if (call.payload().getDeclaredLength() > 0) {
       throw S3Error.INVALID_REQUEST.createException("a copy cannot have a body");
     }
+    try {
+      return response.sendDocument(copyCurrentVersion(sourceName, attempt));
+    } catch (IOException | RuntimeException e) {
+      if (!response.stopTimer()) {
+        throw e;
+      }
+      return response.sendDocument(S3Exception.convertException(e).createDocument());
+    }
+  }
+
+  private XmlWriter copyCurrentVersion(ObjectName sourceName, Attempt attempt) throws IOException {
     long startNanos = System.nanoTime();
     while (true) {
       FileReads.checkRetryTimeout(call.exchange(), startNanos);
       try (ChainFsInputStream input = openSource(sourceName)) {
         FileInfo source =
             input == null ? call.requireObject(sourceName) : ChainFsObjects.getFile(input);
-        long length = input == null ? 0 : input.getLength();
-        String etag = ObjectKeys.getEtag(source, length);
         Conditions conditions = new Conditions(call.exchange().getHeaders(), SOURCE_HEADER + "-");
+        long length = input == null ? 0 : conditions.selectLength(source, input.getLength());
+        String etag = ObjectKeys.getEtag(source, length);
         conditions.checkPreconditions(source, etag);
         if (conditions.isCached(source, etag)) {
           throw Conditions.createFailure();
         }
-        return call.exchange().sendDocument(attempt.copySource(source, input, length));
+        return attempt.copySource(source, input, length);
       } catch (SourceChangedException e) {
         // The next attempt reads the version that has the key now.
       }
@@ -163,6 +194,7 @@ record Copies(S3Call call) {
     algorithm.ifPresent(content::storeChecksum);
     ObjectWrites writes = new ObjectWrites(call);
     try (StagedFile file = writes.createStagedFile(change, blockSize)) {
+      response.startTimer();
       call.exchange()
           .getSocket()
           .runWhileConnected(

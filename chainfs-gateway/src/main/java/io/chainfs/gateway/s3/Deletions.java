@@ -16,7 +16,10 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.eclipse.jetty.http.HttpStatus;
 
-/** DeleteObject and DeleteObjects. An absent key counts as deleted, and so does an invalid one. */
+/**
+ * DeleteObject and DeleteObjects. An absent or invalid key counts as deleted, unless an ETag is
+ * expected.
+ */
 record Deletions(S3Call call) {
   /** Keeps one request from filling the metadata's queue. */
   private static final int BATCH_SIZE = 64;
@@ -25,6 +28,8 @@ record Deletions(S3Call call) {
     ChangeObjectRequest.Builder change = call.createChange(Change.DELETE_OBJECT);
     if (ObjectKeys.isValid(change.getName().getKey())) {
       call.changeObject(change);
+    } else if (change.hasExpectedEtag()) {
+      throw S3Call.createAbsenceError(change.getName());
     } else {
       call.checkBucket(change.getName());
     }
@@ -45,6 +50,11 @@ record Deletions(S3Call call) {
                     .reversed())
             .toList();
     Map<ChangeObjectRequest, ChainFsException> errors = new HashMap<>();
+    for (ChangeObjectRequest change : changes) {
+      if (change.hasExpectedEtag() && !ObjectKeys.isValid(change.getName().getKey())) {
+        errors.put(change, S3Call.createAbsenceError(change.getName()));
+      }
+    }
     for (int start = 0; start < ordered.size(); ) {
       List<ChangeObjectRequest> batch = selectBatch(ordered, start);
       List<Optional<ChainFsException>> outcomes =

@@ -200,7 +200,7 @@ final class Listings {
   private void addObject(XmlWriter document, FileInfo file, boolean withOwner) {
     document
         .addElement("Key", encodeKey(file.getPath()))
-        .addTime("LastModified", file.getModificationTimeMillis() / 1000 * 1000)
+        .addTime("LastModified", ObjectTimes.getLastModifiedMillis(file) / 1000 * 1000)
         .addEtag(file)
         .addElement("Size", file.getSealedLength())
         .addElement("StorageClass", "STANDARD");

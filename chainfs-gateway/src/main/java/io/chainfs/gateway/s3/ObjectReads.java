@@ -61,15 +61,16 @@ record ObjectReads(S3Call call, Semaphore largeBuffers) {
   }
 
   /** Sets the status too, and returns the range of the body. */
-  private ContentRange sendHeaders(FileInfo file, long length) throws S3Exception {
+  private ContentRange sendHeaders(FileInfo file, long fileLength) throws S3Exception {
     S3Exchange exchange = call.exchange();
-    String etag = ObjectKeys.getEtag(file, length);
     Conditions conditions = new Conditions(exchange.getHeaders(), "");
+    long length = conditions.selectLength(file, fileLength);
+    String etag = ObjectKeys.getEtag(file, length);
     conditions.checkPreconditions(file, etag);
     HttpFields.Mutable headers = exchange.getResponse().getHeaders();
     headers
         .put(HttpHeader.ETAG, '"' + etag + '"')
-        .putDate(HttpHeader.LAST_MODIFIED, file.getModificationTimeMillis());
+        .putDate(HttpHeader.LAST_MODIFIED, ObjectTimes.getLastModifiedMillis(file));
     if (conditions.isCached(file, etag)) {
       exchange.getResponse().setStatus(HttpStatus.NOT_MODIFIED_304);
       headers.put(HttpHeader.CONTENT_LENGTH, length);

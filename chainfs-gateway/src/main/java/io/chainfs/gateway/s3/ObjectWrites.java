@@ -77,7 +77,7 @@ record ObjectWrites(S3Call call) {
       throws IOException {
     ObjectName name = change.getName();
     CreateOptions options = CreateOptions.DEFAULT.withOverwrite(true).withBlockSize(blockSize);
-    return call.commitChange(
+    return call.commitAfterLease(
         () -> {
           checkConditionEarly(change);
           try {
@@ -166,7 +166,7 @@ record ObjectWrites(S3Call call) {
     StagedFile file;
     try {
       file =
-          call.commitChange(
+          call.commitAfterLease(
               () ->
                   call.client()
                       .withPreconditions(new Precondition(path).withLength(offset))

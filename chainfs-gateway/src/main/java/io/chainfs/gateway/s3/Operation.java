@@ -78,7 +78,7 @@ enum Operation {
               + "|decoded-content-length|sdk-checksum-algorithm|checksum-(algorithm|mode|type)|meta-.*"
               + "|api-version|bypass-governance-retention|optional-object-attributes|request-payer|security-token|tagging-directive|te|user-agent)");
 
-  /** The values that select what the endpoint does anyway. */
+  /** The values that the endpoint honors, or that select what it does anyway. */
   private static final Map<String, Set<String>> DEFAULT_VALUES =
       Map.of(
           "x-amz-acl", Set.of("", "private", "bucket-owner-full-control"),

@@ -2,17 +2,20 @@ package io.chainfs.gateway.s3;
 
 import io.chainfs.client.ChainFsClient;
 import io.chainfs.client.LengthMode;
+import io.chainfs.client.error.LeaseHeldException;
 import io.chainfs.client.error.PathNotFoundException;
 import io.chainfs.gateway.support.MonitoredEndPoint;
 import io.chainfs.gateway.support.RequestBody;
 import io.chainfs.gateway.support.Tasks;
 import io.chainfs.protocol.ObjectKeys;
 import io.chainfs.protocol.ObjectMethods;
+import io.chainfs.protocol.message.AccessLimit;
 import io.chainfs.protocol.message.ChangeObjectRequest;
 import io.chainfs.protocol.message.FileInfo;
 import io.chainfs.protocol.message.ObjectName;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.io.InterruptedIOException;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -30,6 +33,11 @@ record S3Call(
     Payload payload,
     Tasks.Action keyCheck,
     Executor executor) {
+  private static final int PRIVATE_MODE = 0600;
+
+  /** The delays before the retries of a change whose file has a lease add up to about a second. */
+  private static final long MAX_LEASE_DELAY_MILLIS = 512;
+
   private static final int MAX_DOCUMENT_BYTES = 4 << 20;
 
   /** The document's bytes and text, its tree, and the metadata of the parts that it names. */
@@ -73,8 +81,32 @@ record S3Call(
             });
   }
 
+  /**
+   * Like {@link #commitChange}, but waits briefly for the end of a lease. The kernel tells a mount
+   * of a file's last close only after that call has returned.
+   */
+  <T> T commitAfterLease(MonitoredEndPoint.Call<T> change) throws IOException {
+    return retryWhileLeaseHeld(() -> commitChange(change));
+  }
+
+  static <T> T retryWhileLeaseHeld(MonitoredEndPoint.Call<T> change) throws IOException {
+    for (long delayMillis = 8; delayMillis <= MAX_LEASE_DELAY_MILLIS; delayMillis *= 2) {
+      try {
+        return change.call();
+      } catch (LeaseHeldException e) {
+        try {
+          Thread.sleep(delayMillis);
+        } catch (InterruptedException interruption) {
+          Thread.currentThread().interrupt();
+          throw new InterruptedIOException("interrupted after: " + e.getMessage());
+        }
+      }
+    }
+    return change.call();
+  }
+
   FileInfo changeObject(ChangeObjectRequest.Builder change) throws IOException {
-    return commitChange(() -> client.getObjects().changeObject(change.build()));
+    return commitAfterLease(() -> client.getObjects().changeObject(change.build()));
   }
 
   /** Returns the change with the request's object and conditions. */
@@ -88,6 +120,9 @@ record S3Call(
           "a change supports only If-None-Match: * and an If-Match with one ETag");
     }
     expectedEtag.map(Conditions::unquoteEtag).ifPresent(change::setExpectedEtag);
+    if (exchange.findHeader("x-amz-acl").orElse("").equals("private")) {
+      change.setAccessLimit(AccessLimit.newBuilder().setMode(PRIVATE_MODE).setOwner(user));
+    }
     return change.setExpectAbsent(absentEtag.isPresent());
   }
 

@@ -27,13 +27,15 @@ public final class S3Endpoint {
 
   private final GatewayContext context;
   private final String root;
+  private final HostNames hostNames;
   private final AccessKeys accessKeys;
   private final Executor requestExecutor;
   private final Executor listingExecutor;
   private final Timer requestTimer;
 
   /** The subdirectories of {@code root} are the buckets. */
-  public S3Endpoint(GatewayContext context, String root) {
+  public S3Endpoint(GatewayContext context, String root, List<String> hostNames) {
+    this.hostNames = new HostNames(hostNames);
     this.context = context;
     this.root = root.replaceFirst("/+\\z", "");
     accessKeys = new AccessKeys(context.clients().getOwnClient());
@@ -45,6 +47,7 @@ public final class S3Endpoint {
   /** Never blocks. The result completes when the response is written or the request has failed. */
   public CompletableFuture<Void> submitRequest(Request request, Response response)
       throws IOException {
+    hostNames.checkPathStyle(request);
     S3Exchange exchange = new S3Exchange(request, response, root, context);
     RequestHead head = exchange.getHead();
     boolean listing =
@@ -71,14 +74,7 @@ public final class S3Endpoint {
     response.reset();
     response.setStatus(error.status);
     response.getHeaders().put(HttpHeader.CONTENT_TYPE, S3Exchange.XML_TYPE);
-    // XML cannot hold most control characters, and the client must be able to read the code.
-    String message =
-        String.valueOf(exception.getMessage()).replaceAll("[\\p{Cntrl}\\x{FFFE}\\x{FFFF}]", "?");
-    byte[] body =
-        new XmlWriter("Error")
-            .addElement("Code", error.code)
-            .addElement("Message", message)
-            .finishDocument();
+    byte[] body = exception.createDocument().finishDocument();
     response.getHeaders().put(HttpHeader.CONTENT_LENGTH, body.length);
     ResponseBody.sendBytes(response, body, /* lastPage= */ true, callback);
   }

@@ -36,6 +36,12 @@ final class S3Exception extends ChainFsException {
     return error;
   }
 
+  XmlWriter createDocument() {
+    // XML cannot hold most control characters, and the client must be able to read the code.
+    String message = String.valueOf(getMessage()).replaceAll("[\\p{Cntrl}\\x{FFFE}\\x{FFFF}]", "?");
+    return new XmlWriter("Error").addElement("Code", error.code).addElement("Message", message);
+  }
+
   private static S3Error selectError(Throwable failure) {
     if (failure instanceof ChainFsException exception) {
       return switch (exception.getCode()) {
@@ -49,6 +55,7 @@ final class S3Exception extends ChainFsException {
         case PRECONDITION_FAILED -> S3Error.PRECONDITION_FAILED;
         case QUOTA_EXCEEDED -> S3Error.QUOTA_EXCEEDED;
         case OVERLOADED -> S3Error.SLOW_DOWN;
+        case UNSUPPORTED_VERSION -> S3Error.NOT_IMPLEMENTED;
         case INTERNAL -> S3Error.INTERNAL_ERROR;
         default -> S3Error.SERVICE_UNAVAILABLE;
       };

@@ -15,12 +15,13 @@ import org.jspecify.annotations.Nullable;
 
 /** Builds a response document. Element names are constants, and all other text is escaped. */
 final class XmlWriter {
+  static final String DECLARATION = "<?xml version=\"1.0\" encoding=\"UTF-8\"?>\n";
+
   private static final DateTimeFormatter TIME_FORMAT =
       DateTimeFormatter.ofPattern("uuuu-MM-dd'T'HH:mm:ss.SSS'Z'", Locale.ROOT)
           .withZone(ZoneOffset.UTC);
 
-  private final StringBuilder text =
-      new StringBuilder("<?xml version=\"1.0\" encoding=\"UTF-8\"?>\n");
+  private final StringBuilder text = new StringBuilder(DECLARATION);
   private final Deque<String> openElements = new ArrayDeque<>();
 
   XmlWriter(String rootName) {
@@ -70,7 +71,8 @@ final class XmlWriter {
   }
 
   XmlWriter addTime(String name, long timeMillis) {
-    return addElement(name, TIME_FORMAT.format(Instant.ofEpochMilli(timeMillis)));
+    return addElement(
+        name, TIME_FORMAT.format(Instant.ofEpochMilli(ObjectTimes.clampTime(timeMillis))));
   }
 
   XmlWriter addEtag(FileInfo file) {

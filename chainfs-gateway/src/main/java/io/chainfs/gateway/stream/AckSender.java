@@ -19,6 +19,7 @@ final class AckSender {
   private long durableLength;
   private long ackedLength = -1;
   private boolean ackInFlight;
+  private boolean warningDue;
 
   AckSender(StreamSocket socket, ChainFsOutputStream output) {
     this.socket = socket;
@@ -36,13 +37,26 @@ final class AckSender {
     output.flushAsync().thenAccept(this::completeFlush).exceptionally(socket::failStream);
   }
 
+  /** Adds {@code "ready":false} to the next ack. An idle stream repeats its last one for that. */
+  void sendReadinessWarning() {
+    synchronized (this) {
+      warningDue = true;
+    }
+    acknowledgeLength(0);
+  }
+
   void acknowledgeLength(long length) {
     long ackLength;
+    String warning;
     synchronized (this) {
       durableLength = Math.max(durableLength, length);
-      if (ackInFlight || durableLength == ackedLength) {
+      // During a flush, a repeated ack would hide a stall from the client.
+      boolean repeatsAck = warningDue && pendingFlushCount == 0;
+      if (ackInFlight || (durableLength == ackedLength && !repeatsAck)) {
         return;
       }
+      warning = warningDue ? ",\"ready\":false" : "";
+      warningDue = false;
       ackInFlight = true;
       ackedLength = durableLength;
       ackLength = durableLength;
@@ -50,7 +64,7 @@ final class AckSender {
     socket
         .getSession()
         .sendText(
-            "{\"durable_length\":" + ackLength + "}",
+            "{\"durable_length\":" + ackLength + warning + "}",
             Callback.from(this::completeAck, socket::failStream));
   }
 

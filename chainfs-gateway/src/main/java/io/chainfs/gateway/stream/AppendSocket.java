@@ -110,7 +110,10 @@ public final class AppendSocket extends StreamSocket {
     synchronized (this) {
       file = new OpenFile(output, resentBytes, new AckSender(this, output));
       if (target.sendsFileId()) {
-        getSession().sendText("{\"file_id\":" + output.getFileId() + "}", Callback.NOOP);
+        getSession()
+            .sendText(
+                "{\"file_id\":" + output.getFileId() + ",\"length\":" + output.getLength() + "}",
+                Callback.NOOP);
       }
       file.acks().acknowledgeLength(resentBytes.getOffset());
     }
@@ -138,6 +141,18 @@ public final class AppendSocket extends StreamSocket {
     if (unansweredPingCount.updateAndGet(count -> count == NOT_READING ? count : count + 1)
         > MAX_UNANSWERED_PING_COUNT) {
       getSession().disconnect();
+    } else if (target.sendsFileId() && !request.context().readiness().getAsBoolean()) {
+      warnOfLeaseExpiry();
+    }
+  }
+
+  /**
+   * Flushes continue without the metadata service, but the lease is not renewed. Only the client
+   * can tell whether another gateway is better off, so the stream does not end.
+   */
+  private synchronized void warnOfLeaseExpiry() {
+    if (file != null && !closeRequested.get()) {
+      file.acks().sendReadinessWarning();
     }
   }
 

@@ -3,6 +3,7 @@ package io.chainfs.gateway.stream;
 import io.chainfs.client.ChainFsClient;
 import io.chainfs.client.ChainFsInputStream;
 import io.chainfs.client.ChainFsOutputStream;
+import io.chainfs.client.FileHandle;
 import io.chainfs.client.error.LeaseLostException;
 import io.chainfs.client.error.PathNotFoundException;
 import io.chainfs.client.error.PermissionDeniedException;
@@ -60,7 +61,7 @@ record AppendTarget(
         if (fileId == null) {
           throw refusal;
         }
-        try (ChainFsInputStream input = client.open(fileId)) {
+        try (ChainFsInputStream input = client.open(new FileHandle(fileId, path))) {
           if (input.getPath().equals(currentPath)) {
             throw refusal;
           }

@@ -2,6 +2,7 @@ package io.chainfs.gateway.stream;
 
 import io.chainfs.client.ChainFsClient;
 import io.chainfs.client.ChainFsInputStream;
+import io.chainfs.client.FileHandle;
 import io.chainfs.client.LengthMode;
 import io.chainfs.client.error.PathNotFoundException;
 import io.chainfs.gateway.support.Admission;
@@ -40,6 +41,11 @@ public final class FollowSocket extends StreamSocket {
     expectedFileId = exchange.findLong("fileid");
     expectedTruncationCount = exchange.findLong("truncationcount");
     sendsEvents = exchange.getFlag("events", false);
+    if (offset > 0 && expectedFileId.isEmpty()) {
+      throw new IllegalArgumentException(
+          "offset=%d needs the parameter 'fileid', because another file may have the path by now"
+              .formatted(offset));
+    }
   }
 
   @Override
@@ -51,6 +57,12 @@ public final class FollowSocket extends StreamSocket {
             ErrorCode.FILE_TRUNCATED,
             "%s was truncated after truncationcount=%d"
                 .formatted(path, expectedTruncationCount.orElseThrow()));
+      }
+      if (offset > 0 && expectedTruncationCount.isEmpty() && input.getTruncationCount() != 0) {
+        throw new ChainFsException(
+            ErrorCode.FILE_TRUNCATED,
+            "%s has been truncated, so offset=%d needs the parameter 'truncationcount'"
+                .formatted(path, offset));
       }
       Exchange.checkOffset(path, offset, input.getLength());
       input.seek(offset);
@@ -79,7 +91,7 @@ public final class FollowSocket extends StreamSocket {
       return client.open(path);
     }
     try {
-      return client.open(expectedFileId.get());
+      return client.open(new FileHandle(expectedFileId.get(), path));
     } catch (PathNotFoundException e) {
       throw createRemovalError(expectedFileId.get(), offset, e);
     }
@@ -120,7 +132,7 @@ public final class FollowSocket extends StreamSocket {
     }
     // A writer may have appended just before the rename.
     input.refreshLength();
-    return isComplete(input) && !input.isWriterUnfinished();
+    return isComplete(input);
   }
 
   private boolean hasPath(ChainFsClient client, long fileId) throws IOException {
@@ -132,7 +144,7 @@ public final class FollowSocket extends StreamSocket {
   }
 
   private static boolean isComplete(ChainFsInputStream input) throws IOException {
-    return !input.isFileOpen() && input.available() == 0;
+    return !input.isWriterUnfinished() && input.available() == 0;
   }
 
   private void sendEvent(String json) {

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNullElse;
 import io.chainfs.client.ChainFsClient;
 import io.chainfs.client.ChainFsInputStream;
 import io.chainfs.client.ChainFsOutputStream;
+import io.chainfs.client.FileHandle;
 import io.chainfs.client.error.PermissionDeniedException;
 import io.chainfs.gateway.support.Exchange;
 import io.chainfs.protocol.ChainFsException;
@@ -36,7 +37,8 @@ final class ResentBytes implements AutoCloseable {
     offset = requireNonNullElse(target.offset(), endOffset);
     Exchange.checkOffset(path, offset, endOffset);
     ChainFsClient reader = offset >= output.getWriterStartOffset() ? gatewayClient : userClient;
-    input = hasRemaining() ? openIfReadable(reader, output.getFileId()) : null;
+    input =
+        hasRemaining() ? openIfReadable(reader, new FileHandle(output.getFileId(), path)) : null;
   }
 
   /** Returns the offset up to which the file is known to hold this writer's bytes. */
@@ -84,10 +86,10 @@ final class ResentBytes implements AutoCloseable {
     return CompletableFuture.completedFuture(offset);
   }
 
-  private static @Nullable ChainFsInputStream openIfReadable(ChainFsClient client, long fileId)
-      throws IOException {
+  private static @Nullable ChainFsInputStream openIfReadable(
+      ChainFsClient client, FileHandle handle) throws IOException {
     try {
-      return client.open(fileId);
+      return client.open(handle);
     } catch (PermissionDeniedException e) {
       // Such a writer may still close the file.
       return null;

@@ -3,6 +3,7 @@ package io.chainfs.gateway.support;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
+import java.util.function.BooleanSupplier;
 import org.eclipse.jetty.server.Server;
 import org.eclipse.jetty.util.thread.QueuedThreadPool;
 
@@ -11,6 +12,7 @@ import org.eclipse.jetty.util.thread.QueuedThreadPool;
  * so they never wait: each kind of blocking work has its own executor.
  *
  * @param pageBudget has a permit for each byte that a document may have beyond one buffer
+ * @param readiness tells whether the metadata leader answers
  */
 public record GatewayContext(
     Server server,
@@ -19,7 +21,8 @@ public record GatewayContext(
     ClientPool clients,
     MeterRegistry meters,
     Semaphore pageBudget,
-    Semaphore largeBuffers) {
+    Semaphore largeBuffers,
+    BooleanSupplier readiness) {
   private static final int STOP_TIMEOUT_MILLIS = 200;
 
   /**

@@ -5,6 +5,8 @@ import io.chainfs.client.ChainFsInputStream;
 import io.chainfs.gateway.support.Exchange;
 import io.chainfs.gateway.support.FileReads;
 import io.chainfs.gateway.support.ResponseBody;
+import io.chainfs.protocol.ChainFsException;
+import io.chainfs.protocol.message.ErrorCode;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -16,6 +18,8 @@ import org.eclipse.jetty.http.HttpHeader;
 import org.eclipse.jetty.http.HttpMethod;
 import org.eclipse.jetty.http.HttpStatus;
 import org.eclipse.jetty.server.Response;
+import org.eclipse.jetty.util.BufferUtil;
+import org.eclipse.jetty.util.Callback;
 
 /** {@code OPEN}. A {@code Range} header applies to the bytes that the parameters select. */
 record Download(
@@ -23,7 +27,8 @@ record Download(
   CompletableFuture<?> sendFile() throws IOException {
     long offset = exchange.findLong("offset").orElse(0L);
     long maxLength = exchange.findLong("length").orElse(Long.MAX_VALUE);
-    if (Redirects.sendReadLocation(exchange, client)) {
+    if (Redirects.sendVersionedLocation(exchange, client)
+        || Redirects.sendReadLocation(exchange, client)) {
       return CompletableFuture.completedFuture(null);
     }
     return new FileReads(exchange, client, executor)
@@ -32,6 +37,10 @@ record Download(
 
   private CompletableFuture<?> sendContent(ChainFsInputStream input, long offset, long maxLength)
       throws IOException {
+    String version = Redirects.formatVersion(input.getFileId(), input.getTruncationCount());
+    if (!exchange.findParameter(Redirects.VERSION_PARAMETER).orElse(version).equals(version)) {
+      return abortResponse();
+    }
     Validators validators = Validators.read(input);
     HttpFields requestHeaders = exchange.getRequest().getHeaders();
     if (!validators.satisfiesPreconditions(requestHeaders)) {
@@ -60,6 +69,22 @@ record Download(
     }
     input.seek(offset + range.first());
     return ResponseBody.copyFromFile(input, range.getLength(), exchange, executor, largeBuffers);
+  }
+
+  /**
+   * Fails as a replacement during the body does. After an error status, Hadoop's client would
+   * silently continue in the new version, through the URL from before the redirect.
+   */
+  private CompletableFuture<?> abortResponse() {
+    Callback.Completable committed = new Callback.Completable();
+    exchange.getResponse().getHeaders().put(HttpHeader.CONTENT_LENGTH, 1);
+    exchange.getResponse().write(/* last= */ false, BufferUtil.EMPTY_BUFFER, committed);
+    return committed.thenCompose(
+        written ->
+            CompletableFuture.failedFuture(
+                new ChainFsException(
+                    ErrorCode.FILE_TRUNCATED,
+                    exchange.getPath() + " was replaced or truncated after it was opened")));
   }
 
   /** Sets the status. As HTTP allows, several ranges give the whole content. */

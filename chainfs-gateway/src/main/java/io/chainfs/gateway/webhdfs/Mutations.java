@@ -16,6 +16,7 @@ import java.io.IOException;
 import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
+import org.eclipse.jetty.http.HttpHeader;
 import org.jspecify.annotations.Nullable;
 
 /** The WebHDFS operations that change the namespace. */
@@ -80,7 +81,13 @@ record Mutations(Exchange exchange, ChainFsClient client, String path) {
 
   void setMode() throws IOException {
     exchange.checkNotEmpty("permission");
-    client.setMode(path, parseMode(exchange, DEFAULT_DIRECTORY_MODE));
+    // HDFS's default of 0755 would expose a private file.
+    client.setMode(
+        path,
+        findMode(exchange)
+            .orElseThrow(
+                () ->
+                    new IllegalArgumentException("the query parameter 'permission' is required")));
   }
 
   void setOwner() throws IOException {
@@ -127,19 +134,23 @@ record Mutations(Exchange exchange, ChainFsClient client, String path) {
    */
   private boolean moveToPathOrDirectory(String destination) throws IOException {
     if (addSeparator(destination).startsWith(addSeparator(path))) {
-      return addSeparator(destination).equals(addSeparator(path))
-          && findStatus(path).filter(status -> !status.directory()).isPresent();
+      return (addSeparator(destination).equals(addSeparator(path))
+              && findStatus(path).filter(status -> !status.directory()).isPresent())
+          || refuseRename(
+              new ChainFsException(
+                  ErrorCode.INVALID_ARGUMENT,
+                  "cannot move " + path + " to itself or below itself: " + destination));
     }
     for (int attempt = 0; attempt < MAX_RENAME_ATTEMPT_COUNT; attempt++) {
       try {
         getNamespace().rename(path, destination, /* overwrite= */ false);
         return true;
       } catch (PathNotFoundException e) {
-        return false;
+        return refuseRename(e);
       } catch (PathExistsException e) {
         Optional<FileStatus> existing = findStatus(destination);
         if (existing.isPresent() && !existing.get().directory()) {
-          return false;
+          return refuseRename(e);
         }
       }
       try {
@@ -148,7 +159,7 @@ record Mutations(Exchange exchange, ChainFsClient client, String path) {
                 path, addSeparator(destination) + new File(path).getName(), /* overwrite= */ false);
         return true;
       } catch (PathExistsException e) {
-        return false;
+        return refuseRename(e);
       } catch (ChainFsException e) {
         if (e.getCode() != ErrorCode.FILE_NOT_FOUND && e.getCode() != ErrorCode.NOT_A_DIRECTORY) {
           throw e;
@@ -157,6 +168,17 @@ record Mutations(Exchange exchange, ChainFsClient client, String path) {
     }
     throw new ChainFsException(
         ErrorCode.OVERLOADED, "destination=" + destination + " keeps changing");
+  }
+
+  /**
+   * Hadoop's contract needs the result false, but fsspec ignores the result and sees only errors.
+   */
+  private boolean refuseRename(IOException cause) throws IOException {
+    String userAgent = exchange.getRequest().getHeaders().get(HttpHeader.USER_AGENT);
+    if (userAgent != null && userAgent.startsWith("python-requests/")) {
+      throw cause;
+    }
+    return false;
   }
 
   private Optional<FileStatus> findStatus(String statusPath) throws IOException {

@@ -3,6 +3,7 @@ package io.chainfs.gateway.webhdfs;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.chainfs.client.ChainFsClient;
+import io.chainfs.client.FileStatus;
 import io.chainfs.client.LengthMode;
 import io.chainfs.gateway.support.Exchange;
 import io.chainfs.protocol.ChainFsException;
@@ -18,7 +19,32 @@ final class Redirects {
   /** A request target may contain it, but a header cannot. */
   private static final Pattern NON_ASCII_TEXT = Pattern.compile("[^!-~]+");
 
+  static final String VERSION_PARAMETER = "contentversion";
+
   private Redirects() {}
+
+  /** An append keeps the version, because it keeps the bytes that a reader has. */
+  static String formatVersion(long fileId, long truncationCount) {
+    return fileId + "-" + truncationCount;
+  }
+
+  /**
+   * Answers the first step of a read of Hadoop's client, and returns whether it did. That client
+   * reuses the location after each seek, so it can name the version that was opened.
+   */
+  static boolean sendVersionedLocation(Exchange exchange, ChainFsClient client) throws IOException {
+    String userAgent = exchange.getRequest().getHeaders().get(HttpHeader.USER_AGENT);
+    if (userAgent == null
+        || !userAgent.startsWith("Java/")
+        || exchange.findParameter("buffersize").isEmpty()
+        || exchange.getFlag("data", false)) {
+      return false;
+    }
+    FileStatus file = requireFile(exchange, client);
+    return sendLocation(
+        exchange,
+        VERSION_PARAMETER + "=" + formatVersion(file.fileId(), file.truncationCount()) + "&");
+  }
 
   /**
    * Answers the first step of a read for a client that needs one, and returns whether it did.
@@ -33,15 +59,26 @@ final class Redirects {
     if (!needsLocation || exchange.getFlag("data", false)) {
       return false;
     }
-    if (client.getStatus(exchange.getPath(), LengthMode.SEALED).directory()) {
+    requireFile(exchange, client);
+    return sendLocation(exchange);
+  }
+
+  private static FileStatus requireFile(Exchange exchange, ChainFsClient client)
+      throws IOException {
+    FileStatus status = client.getStatus(exchange.getPath(), LengthMode.SEALED);
+    if (status.directory()) {
       throw new ChainFsException(
           ErrorCode.IS_A_DIRECTORY, "Path is not a file: " + exchange.getPath());
     }
-    return sendLocation(exchange);
+    return status;
   }
 
   /** Answers any first step. Returns whether it did. */
   static boolean sendLocation(Exchange exchange) throws IOException {
+    return sendLocation(exchange, "");
+  }
+
+  private static boolean sendLocation(Exchange exchange, String queryPrefix) throws IOException {
     if (exchange.getFlag("data", false)) {
       return false;
     }
@@ -49,7 +86,7 @@ final class Redirects {
         NON_ASCII_TEXT
             .matcher(exchange.getRequest().getHttpURI().asString())
             .replaceAll(text -> URLEncoder.encode(text.group(), UTF_8))
-            .replaceFirst("\\?", "?data=true&");
+            .replaceFirst("\\?", "?data=true&" + queryPrefix);
     if (exchange.getFlag("noredirect", false)) {
       exchange.sendJson("Location", location);
     } else {

@@ -61,7 +61,9 @@ record Upload(Exchange exchange, ChainFsClient client, String path, Executor exe
     }
     // Refuses before the redirect, so that the client sends no body. appendStaged decides.
     if (!exchange.getFlag("data", false)) {
-      checkClosed(target);
+      if (!target.suspended()) {
+        checkClosed(target);
+      }
       checkCondition("fileId", target.fileId(), condition.fileId());
       checkCondition("length", target.length(), condition.length());
     }

@@ -28,7 +28,7 @@ record Validators(String entityTag, @Nullable Instant modificationTime) {
     return new Validators(
         "\"%x-%x-%x-%x\""
             .formatted(input.getFileId(), input.getTruncationCount(), lastBlockId, length),
-        input.isFileOpen() ? null : input.getModificationTime());
+        input.isWriterUnfinished() ? null : input.getModificationTime());
   }
 
   void addHeaders(HttpFields.Mutable response) {

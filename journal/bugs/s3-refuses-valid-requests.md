@@ -1,0 +1,14 @@
+# Valid S3 requests failed, and space was not freed
+
+Found by three model testers.
+
+| How it showed | Cause | Fix | Test |
+|---|---|---|---|
+| `aws s3 cp` of a growing log above 8 MiB failed. | Each flush changes the ETag that its ranges send. | The ETag names a length, so a ranged read serves that prefix. | `S3ObjectIT.rangesOfAGrowingLogKeepTheirVersion` |
+| pyarrow never finished a copy of over 3 s. | The response started after the copy, and each timeout canceled it. | `SlowResponse` sends the status after 1 s, and then whitespace. | `S3ObjectIT.slowCopySendsItsStatusBeforeItFinishes` |
+| One time beyond the year 9999 broke a listing. | Clients parse four digits. | Times are clamped. | `S3ObjectIT.lastModifiedCoversMovesAndHasAValidYear` |
+| A put right after a mount's `close` got 409. | The kernel reports the last close later. | A change retries `LEASE_HELD` for about 1 s, so a real 409 takes that long. | `S3CallTest` |
+| A deleted bucket's uploads held their quota for 7 days. | Only their age ended them. | From level 6, the expiry also ends uploads without a bucket. | `ObjectSafetyTest.uploadEndsWithItsBucket` |
+
+**Not fixed.** A snapshot retains the blocks of an older file that was moved into its tree after it, and then deleted. Nothing records when a block arrived in a tree: directories move without touching their files,
+and a concat moves blocks between files. A wrong answer would free a snapshot's data, so this needs its own design.
