@@ -2,10 +2,14 @@ import asyncio
 import json
 import random
 import signal
+import subprocess
+import sys
 import threading
+import time
 
 import pytest
 from conftest import TIMEOUT
+from websockets.sync.server import serve
 
 import chainfs
 from chainfs import LogWriter, aio
@@ -108,3 +112,30 @@ def test_reads_a_snapshot_of_an_open_log(cluster, path):
     cluster.run("rm", "--skip-trash", f"{path}/log")
     with chainfs.follow(cluster.urls, f"{path}/.snapshot/first/log") as stream:
         assert read_bytes(stream, 5) == b"saved"
+
+
+def test_does_not_end_at_the_exit_of_the_interpreter(cluster, path):
+    program = """
+import atexit, sys, chainfs
+atexit.register(lambda: print(stream.finished))
+stream = chainfs.follow(*sys.argv[1:])
+"""
+    cluster.run("put", "-", path)
+    command = [sys.executable, "-c", program, cluster.urls[0], path]
+    assert subprocess.check_output(command, timeout=TIMEOUT) == b"False\n"
+
+
+def test_unreadable_file_fails_after_retry_timeout():
+    def refuse_after_a_ping(connection):
+        connection.send('{"file_id":1,"truncation_count":0}')
+        time.sleep(0.7)
+        connection.send('{"RemoteException":{"code":"BLOCK_UNAVAILABLE","message":""}}')
+
+    with serve(refuse_after_a_ping, "127.0.0.1", 0) as server:
+        threading.Thread(target=server.serve_forever).start()
+        url = f"http://127.0.0.1:{server.socket.getsockname()[1]}"
+        with (
+            chainfs.follow(url, "/log", response_timeout=1, retry_timeout=1) as stream,
+            pytest.raises(chainfs.UnavailableError, match="retry_timeout=1"),
+        ):
+            stream.poll(TIMEOUT)

@@ -1,9 +1,10 @@
+import shutil
 import ssl
 from contextlib import closing
 from http.client import HTTPSConnection
 
 import pytest
-from conftest import TIMEOUT, run_command, start_cluster
+from conftest import TIMEOUT, run_command, start_cluster, wait_until
 
 import chainfs
 
@@ -46,6 +47,36 @@ def test_refuses_a_gateway_of_another_authority(cluster, path, tmp_path):
     run_command("certs", "user", "guest", "-d", tmp_path)
     with pytest.raises(chainfs.UnavailableError, match="certificate verify failed"):
         chainfs.LogWriter(cluster.urls, path, tls_directory=tmp_path / "user" / "guest")
+
+
+def test_leaves_and_refuses_a_revoked_gateway(cluster, path, tmp_path):
+    # Only the client learns of the revocations, which a copy of the CA issues.
+    client = shutil.copytree(cluster.issue_certificate("admin", "revoker"), tmp_path / "client")
+    authority = shutil.copytree(cluster.directory / "tls", tmp_path / "ca")
+
+    def revoke_certificate(holder):
+        run_command("certs", "revoke", authority / holder / "certificate.pem", "-d", authority)
+        return (authority / "crl.pem").read_bytes()
+
+    older_list = revoke_certificate("admin/revoker")
+    newer_list = revoke_certificate("node/127.0.0.1")
+    (client / "crl.pem").write_bytes(older_list)
+    writer = chainfs.LogWriter(cluster.urls, path, tls_directory=client, retry_timeout=0)
+    writer.write(b"accepted")
+    writer.flush()
+
+    (client / "crl.pem").write_bytes(newer_list)
+    wait_until(lambda: writer._get_file()._error)
+    with pytest.raises(chainfs.UnavailableError, match="revoked"):
+        writer.close()
+    for content in (newer_list, older_list, newer_list[:100]):
+        (client / "crl.pem").write_bytes(content)
+        with pytest.raises(chainfs.UnavailableError, match="revoked"):
+            chainfs.follow(cluster.urls, path, tls_directory=client)
+
+    unused_client = shutil.copytree(client, tmp_path / "unused")
+    with pytest.raises(chainfs.ChainFsError, match=r"cannot load .*crl\.pem"):
+        chainfs.follow(cluster.urls, path, tls_directory=unused_client)
 
 
 def test_names_a_directory_without_certificates(cluster, path, tmp_path):

@@ -6,9 +6,11 @@ import subprocess
 import sys
 import threading
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack, suppress
 
 import pytest
 from conftest import TIMEOUT, wait_until
+from websockets.exceptions import ConnectionClosed
 from websockets.sync.client import connect
 from websockets.sync.server import serve
 
@@ -152,6 +154,66 @@ def test_survives_the_loss_of_its_first_answer(cluster, path):
     assert cluster.read_file(path) == b"record"
 
 
+def test_adopts_the_lease_of_an_attempt_whose_handshake_was_lost(cluster, path):
+    cluster.run("mkdir", path)
+    cluster.run("put", "-", f"{path}/log", input_bytes=b"old,")
+    with ExitStack() as stack:
+
+        def open_file_and_refuse(connection, request):
+            url = f"ws://127.0.0.1:{cluster.gateways[0].port}{request.path}"
+            stack.enter_context(connect(url)).recv()
+            return connection.respond(502, "")
+
+        events = stack.enter_context(chainfs.watch(cluster.urls, path))
+        proxy = stack.enter_context(
+            serve(print, "127.0.0.1", 0, process_request=open_file_and_refuse)
+        )
+        threading.Thread(target=proxy.serve_forever).start()
+        urls = [f"http://127.0.0.1:{proxy.socket.getsockname()[1]}", cluster.urls[1]]
+        with LogWriter(urls, f"{path}/log") as writer:
+            writer.write(b"new")
+        event = events.poll(TIMEOUT)
+        assert (event.type, event.length) == ("close", 7)
+
+
+def test_gateway_restart_does_not_report_the_log_as_complete(cluster, path):
+    with (
+        LogWriter(cluster.urls[0], f"{path}/log") as writer,
+        chainfs.watch(cluster.urls[1], path) as events,
+    ):
+        writer.write(b"one,")
+        writer.flush()
+        cluster.gateways[0].process.terminate()
+        cluster.gateways[0].process.wait()
+        assert cluster.is_open(f"{path}/log")
+        cluster.gateways[0].kill()
+        cluster.gateways[0].start()
+        writer.write(b"two")
+        writer.close()
+        event = events.poll(TIMEOUT)
+        assert (event.type, event.length) == ("close", 7)
+
+
+def test_retry_timeout_does_not_wait_for_every_silent_gateway():
+    connections = []
+
+    def discard_records(connection):
+        connections.append(connection)
+        connection.send('{"durable_length":0}')
+        with suppress(ConnectionClosed):
+            for _ in connection:
+                pass
+
+    with serve(discard_records, "127.0.0.1", 0) as server:
+        threading.Thread(target=server.serve_forever).start()
+        urls = [f"http://127.0.0.1:{server.socket.getsockname()[1]}"] * 8
+        writer = LogWriter(urls, "/log", response_timeout=1, retry_timeout=1)
+        writer.write(b"record")
+        with pytest.raises(chainfs.UnavailableError, match="retry_timeout=1"):
+            writer.close()
+    assert len(connections) <= 2
+
+
 def test_leaves_a_gateway_that_answers_only_pings(cluster, path):
     def discard_records(connection):
         with connect(f"ws://127.0.0.1:{cluster.gateways[0].port}{connection.request.path}") as up:
@@ -164,6 +226,26 @@ def test_leaves_a_gateway_that_answers_only_pings(cluster, path):
         threading.Thread(target=proxy.serve_forever).start()
         urls = [f"http://127.0.0.1:{proxy.socket.getsockname()[1]}", cluster.urls[1]]
         with LogWriter(urls, path, response_timeout=1) as writer:
+            writer.write(b"record")
+    assert cluster.read_file(path) == b"record"
+
+
+def test_leaves_a_gateway_that_is_not_ready(cluster, path):
+    def warn_and_stay(connection):
+        with connect(f"ws://127.0.0.1:{cluster.gateways[0].port}{connection.request.path}") as up:
+            connection.send(up.recv())
+            connection.send(up.recv())
+            connection.send('{"durable_length":0,"ready":false}')
+            with suppress(ConnectionClosed):
+                connection.recv()
+            disconnected.set()
+
+    disconnected = threading.Event()
+    with serve(warn_and_stay, "127.0.0.1", 0) as proxy:
+        threading.Thread(target=proxy.serve_forever).start()
+        urls = [f"http://127.0.0.1:{proxy.socket.getsockname()[1]}", cluster.urls[1]]
+        with LogWriter(urls, path) as writer:
+            assert disconnected.wait(TIMEOUT)
             writer.write(b"record")
     assert cluster.read_file(path) == b"record"
 
@@ -202,6 +284,17 @@ def test_asyncio_writer_pipelines_and_cancels(cluster, path):
     assert cluster.read_file(path) == b"".join(b"%03d," % index for index in range(100))
 
 
+def test_asyncio_writer_is_closed_with_its_event_loop(cluster, path):
+    content = random.Random(1).randbytes(5 << 20)
+
+    async def write_content():
+        await (await aio.LogWriter(cluster.urls, path)).write(content)
+
+    asyncio.run(write_content())
+    assert cluster.read_file(path) == content
+    assert not cluster.is_open(path)
+
+
 def test_canceled_roll_leaves_the_writer_open(cluster, path):
     async def write_records():
         async with aio.LogWriter(cluster.urls, f"{path}/0") as writer:
@@ -236,6 +329,67 @@ writer.write(b"parent")
     subprocess.run([sys.executable, "-c", program, cluster.urls[0], path], check=True)
     assert cluster.read_file(path) == b"parent"
     assert cluster.read_file(f"{path}.child") == b"child"
+
+
+def run_program(program, *arguments):
+    subprocess.run([sys.executable, "-c", program, *arguments], check=True, timeout=TIMEOUT)
+
+
+def test_closes_at_the_exit_of_a_forked_worker(cluster, path):
+    program = """
+import multiprocessing, sys, threading, chainfs
+def write_late(writer):
+    threading.main_thread().join()
+    writer.write(b"late")
+def run_worker():
+    writer = chainfs.LogWriter(*sys.argv[1:])
+    writer.write(b"early,")
+    threading.Thread(target=write_late, args=(writer,)).start()
+multiprocessing.get_context("fork").Process(target=run_worker).start()
+"""
+    run_program(program, cluster.urls[0], path)
+    assert cluster.read_file(path) == b"early,late"
+    assert not cluster.is_open(path)
+
+
+def test_resolves_a_host_name_after_the_main_thread_has_returned(cluster, path):
+    program = """
+import concurrent.futures.thread, sys, threading, chainfs
+url, path = sys.argv[1:]
+writer = chainfs.LogWriter(url, path + "/0")
+def write_late():
+    threading.main_thread().join()
+    writer.roll(path + "/1")
+    writer.write(b"late")
+threading.Thread(target=write_late).start()
+"""
+    run_program(program, cluster.urls[0].replace("127.0.0.1", "localhost"), path)
+    assert cluster.read_file(f"{path}/1") == b"late"
+
+
+def test_signal_handler_may_roll_at_any_line_of_a_write_or_flush(cluster, path):
+    program = """
+import itertools, sys, chainfs
+url, path = sys.argv[1:]
+writer = chainfs.LogWriter(url, path + "/0")
+for index in itertools.count(1):
+    line_numbers = itertools.count(1)
+    def interrupt(frame, event, argument):
+        if event == "line" and next(line_numbers) == index:
+            writer.roll(f"{path}/{index}")
+        return interrupt if frame.f_code.co_name in ("try_append", "add_flush") else None
+    sys.settrace(interrupt)
+    writer.write(b"%d," % index)
+    writer.flush()
+    sys.settrace(None)
+    if writer.path != f"{path}/{index}":
+        break
+"""
+    run_program(program, cluster.urls[0], path)
+    count = len(cluster.run("ls", path).splitlines())
+    assert count > 10
+    content = cluster.run("cat", *(f"{path}/{index}" for index in range(count)))
+    assert content == b"".join(b"%d," % index for index in range(1, count + 1))
 
 
 def test_reports_a_refusal_at_once(cluster, path):

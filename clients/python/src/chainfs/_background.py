@@ -6,6 +6,9 @@ import threading
 from collections.abc import Coroutine
 from typing import Any, TypeVar
 
+from ._buffer_lock import create_latch, wait_until_released
+from ._resolver import ResolvingEventLoop
+
 Result = TypeVar("Result")
 
 
@@ -14,7 +17,7 @@ class BackgroundLoop:
     _instance_lock = threading.Lock()
 
     def __init__(self) -> None:
-        self._loop = asyncio.new_event_loop()
+        self._loop = ResolvingEventLoop()
         self._thread = threading.Thread(target=self._loop.run_forever, name="chainfs", daemon=True)
         self._thread.start()
 
@@ -50,6 +53,7 @@ class BackgroundLoop:
             raise
         future = asyncio.run_coroutine_threadsafe(coroutine, self._loop)
         try:
+            wait_until_released(create_latch(future))
             return future.result()
         finally:
             # Ends the coroutine after a KeyboardInterrupt.

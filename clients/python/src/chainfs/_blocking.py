@@ -1,12 +1,16 @@
 """The blocking forms."""
 
 import atexit
+import functools
+import multiprocessing.util
+import threading
 from collections.abc import Callable, Sequence
 from concurrent.futures import Future
 from contextlib import ExitStack
 from typing import Self, Unpack
 
 from ._background import BackgroundLoop
+from ._buffer_lock import create_latch, wait_until_released
 from ._followers import (
     Chunk,
     DirectoryFollower,
@@ -45,6 +49,7 @@ class LogWriter(WriterBase):
         self._background = BackgroundLoop.get_instance()
         self._background.run(self._open())
         _open_writers.add(self)
+        _register_worker_exit(self._background)
 
     def write(self, data: Bytes) -> int:
         """Starts to send `data` as one contiguous range, and returns its size.
@@ -59,7 +64,11 @@ class LogWriter(WriterBase):
     def flush(self) -> int:
         """Waits until the bytes written so far are durable, and returns `durable_length`."""
         self._background.check_may_block()
-        return self.start_flush().result()
+        future: Future[int] = Future()
+        latch = create_latch(future)
+        self._get_file().add_flush(future)
+        wait_until_released(latch)
+        return future.result()
 
     def start_flush(self) -> Future[int]:
         """Like `flush`, without blocking. The future's callbacks must not block."""
@@ -95,6 +104,25 @@ def _close_open_writers() -> None:
         for writer in list(_open_writers):
             if not writer._background.is_inherited():
                 stack.callback(writer.close)
+
+
+@functools.cache
+def _register_worker_exit(background: BackgroundLoop) -> None:
+    """A forked `multiprocessing` worker runs no `atexit` handler. Each process has its own loop."""
+    if multiprocessing.parent_process() is not None:
+        # A worker runs its finalizers first, and waits for its other threads afterward.
+        closer = threading.Thread(target=_close_after_other_threads, name="chainfs", daemon=False)
+        multiprocessing.util.Finalize(None, closer.start, exitpriority=0)
+
+
+def _close_after_other_threads() -> None:
+    while threads := [
+        thread
+        for thread in threading.enumerate()
+        if thread.is_alive() and not thread.daemon and thread is not threading.current_thread()
+    ]:
+        threads[0].join()
+    _close_open_writers()
 
 
 class Stream(StreamBase[Item, Position]):
@@ -140,7 +168,7 @@ def follow(
     """Yields the bytes of one file, and then those of each flush, also of later writers.
 
     Ends when the file is closed, fully delivered and renamed. A close alone is not the end, because
-    a writer's failover also closes its file briefly.
+    a later writer can append. A `position` with an offset needs its `file_id`.
     """
     return Stream(FileFollower(Gateways(urls, path, **options), position))
 

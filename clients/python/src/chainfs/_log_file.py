@@ -2,12 +2,12 @@
 
 import asyncio
 import concurrent.futures
-import threading
 import time
 import uuid
 from collections import deque
 from typing import Any, cast
 
+from ._buffer_lock import get_buffer_lock
 from ._gateways import Connection, Gateways, Query, is_temporary
 from .errors import ChainFsError, LeaseHeldError, LeaseLostError, PathNotFoundError, create_error
 
@@ -26,13 +26,13 @@ class LogFile:
     def __init__(self, gateways: Gateways, path: str, take_over: bool, buffer_size: int) -> None:
         self.path = path
         self.durable_length = 0
-        self.length = 0
         self._gateways = gateways
         self._take_over = take_over
         self._buffer_size = buffer_size
         self._loop = asyncio.get_running_loop()
-        # Reentrant for signal handlers. Guards the lengths and the next five fields.
-        self._lock = threading.RLock()
+        # Guards durable_length and the next six fields.
+        self._lock = get_buffer_lock()
+        self._dropped_byte_count = 0
         self._buffer = bytearray()
         self._flushes: deque[tuple[int, FlushFuture]] = deque()
         self._sender_notified = False
@@ -44,6 +44,11 @@ class LogFile:
         # Identifies this writer and its file once a gateway has answered.
         self._identity: Query | None = None
         self._task = asyncio.create_task(self._run())
+
+    @property
+    def length(self) -> int:
+        with self._lock:
+            return self.durable_length + len(self._buffer) + self._dropped_byte_count
 
     async def wait_until_open(self) -> None:
         try:
@@ -60,7 +65,10 @@ class LogFile:
             if self._closing or len(self._buffer) >= self._buffer_size:
                 return False
             self._buffer += memoryview(data)
-            self.length = self.durable_length + len(self._buffer)
+            # A signal handler may have waited for a close or a failure since the check.
+            if self._task.done() and self._buffer:
+                self._buffer.clear()
+                return False
             notify_sender = not self._sender_notified
             self._sender_notified = True
         if notify_sender:
@@ -71,10 +79,17 @@ class LogFile:
         """Completes `future` with `durable_length` once that covers the current `length`."""
         with self._lock:
             self._raise_failure()
-            if self.length > self.durable_length:
-                self._flushes.append((self.length, future))
-            else:
-                future.set_result(self.durable_length)
+            # In this order, because the event loop may run during a signal handler's wait.
+            length = self.length
+            self._flushes.append((length, future))
+            if length > self.durable_length and self._error is None:
+                return
+            try:
+                self._flushes.remove((length, future))
+            except ValueError:
+                return
+        self._raise_failure()
+        future.set_result(self.durable_length)
 
     async def wait_for_space(self) -> None:
         while True:
@@ -105,7 +120,15 @@ class LogFile:
 
     async def _run(self) -> None:
         try:
-            await self._write_until_closed()
+            try:
+                await self._write_until_closed()
+            except asyncio.CancelledError:
+                if self._identity is None:
+                    raise
+                # `asyncio.run` cancels the remaining tasks at its end, and waits for them.
+                self._task.uncancel()
+                self.start_close()
+                await self._write_until_closed()
         except ChainFsError as error:
             self._fail(error)
         except BaseException as error:
@@ -115,6 +138,7 @@ class LogFile:
     def _fail(self, error: ChainFsError) -> None:
         with self._lock:
             self._error = error
+            self._dropped_byte_count = len(self._buffer)
             self._buffer.clear()
             flushes, self._flushes = self._flushes, deque()
         self._opened.set()
@@ -126,33 +150,37 @@ class LogFile:
     async def _write_until_closed(self) -> None:
         # A gateway may have opened the file for these writer IDs before it failed.
         unanswered_ids: list[str] = []
-        close_unanswered = False
+        lease_held = False
         while True:
-            resuming = self._identity is not None
-            answered = False
+            starting = answered = False
             try:
-                while close_unanswered and unanswered_ids:
-                    await self._close_attempt(unanswered_ids[-1])
+                while lease_held and unanswered_ids and self._identity is None:
+                    await self._adopt_attempt(unanswered_ids[-1])
                     unanswered_ids.pop()
-                close_unanswered = False
+                lease_held = False
                 query = self._create_query()
+                starting = self._identity is None
+                if starting:
+                    unanswered_ids.append(str(query["writer"]))
                 async with self._gateways.connect(query) as connection:
-                    if resuming:
-                        await connection.receive_first()
+                    if starting:
+                        fields = await _receive_start(connection)
+                        self._start_file(query["writer"], fields, fields["durable_length"])
                     else:
-                        unanswered_ids.append(str(query["writer"]))
-                        await self._start_file(query["writer"], connection)
+                        await _receive_start(connection)
                     answered = True
                     await self._transfer(connection)
                     return
             except ChainFsError as error:
-                if isinstance(error, LeaseHeldError) and not resuming:
+                if starting and isinstance(error, LeaseHeldError):
                     unanswered_ids.pop()
                     if not unanswered_ids:
                         raise
-                    close_unanswered = True
+                    lease_held = True
                     continue
-                if isinstance(error, PathNotFoundError) and resuming:
+                if starting and isinstance(error.__cause__, ConnectionRefusedError):
+                    unanswered_ids.pop()
+                if isinstance(error, PathNotFoundError) and not starting:
                     raise create_error("LEASE_LOST", f"{self.path} was removed") from error
                 # An abandoned attempt of this writer can hold or take the lease. A resume decides.
                 lease_in_doubt = isinstance(error, LeaseLostError if answered else LeaseHeldError)
@@ -162,7 +190,12 @@ class LogFile:
 
     def _create_query(self) -> Query:
         if self._identity is not None:
-            return {"op": "APPEND", **self._identity, "offset": self.durable_length}
+            return {
+                "op": "APPEND",
+                **self._identity,
+                "offset": self.durable_length,
+                "events": "true",
+            }
         return {
             "op": "APPEND",
             "writer": str(uuid.uuid4()),
@@ -170,35 +203,51 @@ class LogFile:
             "events": "true",
         }
 
-    async def _start_file(self, writer_id: str | int, connection: Connection) -> None:
-        fields: dict[str, Any] = {}
-        while "durable_length" not in fields:
-            fields |= cast(dict[str, Any], await connection.receive_first())
+    def _start_file(self, writer_id: str | int, fields: dict[str, Any], length: int) -> None:
         # With the file ID, a resume finds a renamed file. A gateway of 0.4.0 sends none.
         self._identity = {"writer": writer_id, "fileid": fields.get("file_id", "")}
-        self.length = self.durable_length = fields["durable_length"]
+        self.durable_length = length
         self._opened.set()
 
-    async def _close_attempt(self, writer_id: str) -> None:
-        """Fences no other writer, because the resume is conditional on `writer_id`."""
+    async def _adopt_attempt(self, writer_id: str) -> None:
+        """Continues as `writer_id` if that has the file, which a close would report as complete.
+
+        Fences no other writer, because the resume is conditional on `writer_id`.
+        """
         try:
-            query: Query = {"op": "APPEND", "writer": writer_id, "offset": 0}
+            query: Query = {"op": "APPEND", "writer": writer_id, "offset": 0, "events": "true"}
             async with self._gateways.connect(query) as connection:
-                await connection.receive_first()
-                await connection.send("close")
-                await connection.receive_first()
+                fields = await _receive_start(connection)
+                if "length" in fields:
+                    self._start_file(writer_id, fields, fields["length"])
+                else:
+                    # A gateway of 0.5.0 does not tell where to continue.
+                    await connection.send("close")
+                    await connection.receive_first()
         except ChainFsError as error:
             if is_temporary(error):
                 raise
 
     async def _transfer(self, connection: Connection) -> None:
         sender = asyncio.create_task(self._send_buffer(connection))
+        unready = asyncio.Event()
+        mover = asyncio.create_task(self._leave_unready_gateway(connection, unready))
         try:
-            await self._receive_acks(connection)
+            await self._receive_acks(connection, unready)
         finally:
             # The receiver reports the cause of a failed send.
             sender.cancel()
-            await asyncio.gather(sender, return_exceptions=True)
+            mover.cancel()
+            await asyncio.gather(sender, mover, return_exceptions=True)
+
+    async def _leave_unready_gateway(self, connection: Connection, unready: asyncio.Event) -> None:
+        """Such a gateway cannot renew the lease. If none can, its flushes still work."""
+        while True:
+            await unready.wait()
+            if await self._gateways.select_ready_successor():
+                connection.abort()
+                return
+            unready.clear()
 
     async def _send_buffer(self, connection: Connection) -> None:
         sent_length = self.durable_length
@@ -218,10 +267,10 @@ class LogFile:
             else:
                 await self._sendable.wait()
 
-    async def _receive_acks(self, connection: Connection) -> None:
+    async def _receive_acks(self, connection: Connection, unready: asyncio.Event) -> None:
         progress_time = time.monotonic()
         while True:
-            if self.length == self.durable_length and not self._closing:
+            if not (self._buffer or self._closing):
                 self._gateways.record_progress()
             ack = cast(dict[str, Any] | None, await connection.receive())
             if ack is not None:
@@ -229,11 +278,17 @@ class LogFile:
                 self._acknowledge(ack["durable_length"])
                 if ack.get("closed"):
                     return
-            elif self.length == self.durable_length and not self._closing:
+                if not ack.get("ready", True):
+                    unready.set()
+            elif not (self._buffer or self._closing):
                 progress_time = time.monotonic()
-            elif time.monotonic() - progress_time > connection.operation_timeout:
-                # A gateway that is cut off from the cluster still answers pings.
-                raise TimeoutError(f"no ack after durable_length={self.durable_length}")
+            else:
+                # A signal handler may have interrupted a write before that woke the sender.
+                self._sendable.set()
+                self._gateways.record_stall(progress_time)
+                if time.monotonic() >= self._gateways.compute_operation_deadline(progress_time):
+                    # A gateway that is cut off from the cluster still answers pings.
+                    raise TimeoutError(f"no ack after durable_length={self.durable_length}")
 
     def _acknowledge(self, durable_length: int) -> None:
         if durable_length <= self.durable_length:
@@ -249,3 +304,10 @@ class LogFile:
         for future in completed:
             if not future.done():
                 future.set_result(durable_length)
+
+
+async def _receive_start(connection: Connection) -> dict[str, Any]:
+    fields: dict[str, Any] = {}
+    while "durable_length" not in fields:
+        fields |= cast(dict[str, Any], await connection.receive_first())
+    return fields

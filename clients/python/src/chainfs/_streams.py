@@ -11,7 +11,8 @@ from ._subscription import Item, Position, Subscription
 class StreamBase(Generic[Item, Position]):
     def __init__(self, subscription: Subscription[Item, Position]) -> None:
         self._subscription = subscription
-        weakref.finalize(self, subscription.close)
+        # A close at exit would look like the file's end to a daemon thread that still runs.
+        weakref.finalize(self, subscription.close).atexit = False  # type: ignore[misc]
 
     @property
     def position(self) -> Position:

@@ -10,7 +10,7 @@ from contextlib import suppress
 from typing import Generic, TypeVar
 
 from ._gateways import Connection, Gateways, Message, Query, is_temporary
-from .errors import ChainFsError
+from .errors import ChainFsError, create_error
 
 Item = TypeVar("Item")
 Position = TypeVar("Position")
@@ -32,6 +32,8 @@ class Subscription(ABC, Generic[Item, Position]):
         self._messages: deque[Message] = deque()
         self._consumed = asyncio.Event()
         self._changed = asyncio.Event()
+        # While a file is unreadable, a connection without messages is no progress.
+        self._unreadable = False
         self._error: Exception | None = None
         self._task: asyncio.Task[None] | None = None
 
@@ -102,7 +104,12 @@ class Subscription(ABC, Generic[Item, Position]):
                         return
                     if not is_temporary(error):
                         raise
+                    self._unreadable = error.code == "BLOCK_UNAVAILABLE"
                     await self._gateways.fail_over(error)
+        except asyncio.CancelledError:
+            if not self.finished:
+                self._error = create_error("INTERNAL", "the stream's task was canceled")
+            raise
         except Exception as error:
             self._error = error
         finally:
@@ -130,4 +137,6 @@ class Subscription(ABC, Generic[Item, Position]):
                     ):
                         await self._consumed.wait()
                 message = await connection.receive()
-                self._gateways.record_progress()
+                self._unreadable &= message is None
+                if not self._unreadable:
+                    self._gateways.record_progress()

@@ -1,0 +1,15 @@
+# Python's writer failed or deadlocked in ordinary situations
+
+Found by three model testers.
+
+| How it showed | Cause | Fix | Test |
+|---|---|---|---|
+| After a gateway's death, 1,906 of 3,000 writers failed. | Attempts that timed out at the next gateway crowded out the new ones, and each built a TLS context. | An attempt waits while that gateway answers the process's other attempts slowly. Contexts are cached by their files' content. | `test_waits_for_a_gateway_that_answers_other_streams_slowly` |
+| No failover after the main thread had returned. | asyncio resolves names on an executor, which is shut down by then. | The loop has four resolver threads. | `test_resolves_a_host_name_after_the_main_thread_has_returned` |
+| `close` in a signal handler hung for ever. | The interrupted write held the lock that the event loop needed. | A wait lends that lock to the loop, and both critical sections tolerate it at every line. | `test_signal_handler_may_roll_at_any_line_of_a_write_or_flush` |
+| `roll` was refused by its own lease. | An attempt counted as unanswered only after its handshake. | It counts from its start. | `test_adopts_the_lease_of_an_attempt_whose_handshake_was_lost` |
+| A flush took 74 s with `retry_timeout=10`. | The time started at the first failure, and was checked after a whole round. | It starts with the stall and bounds each wait. A silence gets one more attempt. | `test_retry_timeout_does_not_wait_for_every_silent_gateway` |
+| Writers lost their lease on a gateway that was cut off from the metadata. | It still answered pings and acknowledged flushes. | Its acks say `"ready":false`, and the writer moves if another gateway is ready. Ending the stream would stop flushes in an outage of the whole metadata group. | `test_leaves_a_gateway_that_is_not_ready` |
+| A follower of an unreadable file ignored `retry_timeout`. | Each pong counted as progress. | After `BLOCK_UNAVAILABLE`, only a message does. | `test_unreadable_file_fails_after_retry_timeout` |
+
+Rejected: a limit on concurrent attempts multiplies the time to leave a frozen gateway. A `RuntimeError` in the signal handler would make an ordinary shutdown fail at random.
