@@ -11,3 +11,5 @@ Refusing was rejected, because Hadoop's contract and job clean-ups delete open f
 **Test.** `FsShellIT.overwriteAndDeletionKeepAnOpenLogInTheTrash`, `FlinkFileSystemIT.overwriteAndDeletionMoveAnOpenFileToTheTrash` and `Level6NamespaceTest`.
 
 **Cost.** Such a tree holds its quota until it is purged.
+
+**Script.** The tester's script demanded a refusal. [Its adaptation](../programs/hadoop-shell-overwrite.patch) also accepts the flushed record from `trash restore`. It holds, and still exits 1 on 0.5.0.
