@@ -173,6 +173,10 @@ public final class MetadataState implements StateView {
     return tables.leases.getTree().hasDeletedFiles() || reclaimer.hasWork();
   }
 
+  public List<String> listRevokedCertificateIds() {
+    return tables.revokedCertificates.listIds();
+  }
+
   public UnfencedDeletions getUnfencedDeletions() {
     return tables.unfencedDeletions;
   }

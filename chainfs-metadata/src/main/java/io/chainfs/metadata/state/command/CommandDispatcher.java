@@ -142,6 +142,8 @@ public final class CommandDispatcher {
       case CREATE_ACCESS_KEY -> tables.accessKeys.addKey(command.getCreateAccessKey(), timeMillis);
       case DELETE_ACCESS_KEY ->
           tables.accessKeys.removeKey(command.getDeleteAccessKey().getAccessKeyId());
+      case RECORD_REVOCATIONS ->
+          tables.revokedCertificates.addIds(command.getRecordRevocations().getCertificateIdsList());
       case SET_QUOTA -> tables.quotas.setQuota(caller, command.getSetQuota());
       case SET_RETENTION -> retention.setRetention(caller, command.getSetRetention(), timeMillis);
       case EXPIRE_FILES -> retention.expireFiles(command.getExpireFiles(), timeMillis);

@@ -156,6 +156,7 @@ public record CommandPolicy(
           FINISH_RESTORE,
           EXPIRE_EVENTS,
           SET_STANDBY,
+          RECORD_REVOCATIONS,
           OPERATION_NOT_SET ->
           WITHOUT_PATH;
     };

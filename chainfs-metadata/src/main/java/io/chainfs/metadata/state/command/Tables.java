@@ -25,6 +25,7 @@ import io.chainfs.metadata.state.namespace.Namespace;
 import io.chainfs.metadata.state.namespace.ResolvedPath;
 import io.chainfs.metadata.state.namespace.UsageTable;
 import io.chainfs.metadata.state.node.NodeTable;
+import io.chainfs.metadata.state.node.RevokedCertificates;
 import io.chainfs.metadata.state.object.AccessKeyTable;
 import io.chainfs.metadata.state.object.UploadTable;
 import io.chainfs.metadata.state.replica.RepairIndex;
@@ -63,6 +64,7 @@ public final class Tables {
   public final EventReader eventReader;
   public final UploadTable uploads;
   public final AccessKeyTable accessKeys;
+  public final RevokedCertificates revokedCertificates;
 
   public Tables(KeyValueStore store, int cacheCapacity) {
     records = new RecordStore(store, cacheCapacity);
@@ -96,6 +98,7 @@ public final class Tables {
     eventReader = new EventReader(events.log(), namespace, counters);
     uploads = new UploadTable(records, usage, counters);
     accessKeys = new AccessKeyTable(records);
+    revokedCertificates = new RevokedCertificates(records);
   }
 
   /**

@@ -57,6 +57,7 @@ public enum FeatureLevel {
       case CREATE_SNAPSHOT, DELETE_SNAPSHOT, SET_SNAPSHOT_SCHEDULE -> LEVEL_5;
       case SET_ATTRIBUTES -> command.getSetAttributes().hasOriginId() ? LEVEL_6 : LEVEL_1;
       case DELETE -> command.getDelete().getTrashIfWritten() ? LEVEL_6 : LEVEL_1;
+      case RECORD_REVOCATIONS -> LEVEL_6;
       case APPEND -> {
         if (command.getAppend().hasTruncatedLength()) {
           yield LEVEL_6;
@@ -345,5 +346,25 @@ public enum FeatureLevel {
 
   public boolean allowsSnapshots() {
     return isAtLeast(LEVEL_5);
+  }
+
+  /** A lease recovery keeps the bytes that a writer flushed beyond a block's recorded capacity. */
+  public boolean recoversOverfullBlocks() {
+    return isAtLeast(LEVEL_6);
+  }
+
+  /** The state holds the IDs of revoked certificates. */
+  public boolean storesRevocations() {
+    return isAtLeast(LEVEL_6);
+  }
+
+  /** Every node accepts a block token that names its user. */
+  public boolean bindsTokensToUsers() {
+    return isAtLeast(LEVEL_6);
+  }
+
+  /** A wall clock that is ahead moves no file with an explicit modification time to the trash. */
+  public boolean slewsClockForTrash() {
+    return isAtLeast(LEVEL_6);
   }
 }

@@ -58,6 +58,7 @@ import io.chainfs.protocol.message.UploadInfo;
  * m           upload ID
  * M           bucket ID, user, key, NUL, upload ID
  * k           access key ID
+ * x           certificate ID
  * h           last log index of a past leadership; the value is its history ID
  * s           snapshot ID
  * l           snapshot ID, kind, ID
@@ -65,7 +66,7 @@ import io.chainfs.protocol.message.UploadInfo;
  * C           client key: user, NUL, client ID
  * K           client key length, client key, sequence
  * Q           table (X, T, W, H or E), first key component
- * U           table (R or P), first key component
+ * U           table (R, P or x), first key component
  * </pre>
  *
  * @param cached whether decoded values are kept in the record cache
@@ -125,6 +126,8 @@ public record Table<M extends MessageLite>(
       new Table<>('M', UploadInfo.class, UploadInfo.parser(), false);
   public static final Table<AccessKey> ACCESS_KEYS =
       new Table<>('k', AccessKey.class, AccessKey.parser(), false);
+  public static final Table<Empty> REVOKED_CERTIFICATES =
+      new Table<>('x', Empty.class, Empty.parser(), false);
   public static final Table<ClientRecord> CLIENTS =
       new Table<>('C', ClientRecord.class, ClientRecord.parser(), true);
   public static final Table<CommandResult> CALL_RESULTS =
