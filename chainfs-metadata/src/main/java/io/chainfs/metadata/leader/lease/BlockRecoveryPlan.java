@@ -181,9 +181,15 @@ final class BlockRecoveryPlan {
         .toList();
   }
 
-  /** Returns whether the file ends with this block. */
+  /**
+   * Returns whether the file ends with this block. If the block exceeds its recorded capacity, only
+   * a sealed replica proves that the writer has filled it.
+   */
   boolean isBelowCapacity() {
-    return length < block.getCapacity();
+    return length > block.getCapacity()
+        ? decision.answers().stream()
+            .noneMatch(answer -> answer.sealed() && answer.length() == length)
+        : length < block.getCapacity();
   }
 
   /** Records the replacements and runs the copies. */

@@ -27,6 +27,7 @@ import io.chainfs.metadata.state.namespace.ResolvedPath;
 import io.chainfs.metadata.state.store.FeatureLevel;
 import io.chainfs.protocol.BlockIds;
 import io.chainfs.protocol.ChainFsException;
+import io.chainfs.protocol.Limits;
 import io.chainfs.protocol.message.DeclareLostResponse;
 import io.chainfs.protocol.message.ReplicaReport;
 import java.util.ArrayList;
@@ -94,8 +95,12 @@ public final class RecoveryCommands {
       throws ChainFsException {
     OpenFile file = requireAttempt(command.getFileId(), command.getRecoveryStamp());
     List<BlockRecord> sealedBlocks = new ArrayList<>();
+    boolean overfull = false;
     for (BlockRecord block : tables.blocks.getOpenBlocks(file)) {
       int index = sealedBlocks.size();
+      if (overfull && index == command.getBlocksCount()) {
+        break;
+      }
       if (index == command.getBlocksCount()
           || command.getBlocks(index).getBlockId() != block.getBlockId()) {
         throw new ChainFsException(
@@ -111,7 +116,15 @@ public final class RecoveryCommands {
           && (areMembersDeclaredLost(block) || block.getSourceBlockIdsCount() > 0)) {
         break;
       }
-      BlockRecord extended = Blocks.commitLength(block, recovered.getLength());
+      // A diverged leader of release 0.5.0 may have given the writer a higher capacity.
+      overfull =
+          recovered.getLength() > block.getCapacity()
+              && recovered.getLength() <= Limits.MAX_BLOCK_BYTES
+              && tables.counters.getFeatureLevel().recoversOverfullBlocks();
+      BlockRecord extended =
+          overfull
+              ? block.toBuilder().setLength(recovered.getLength()).build()
+              : Blocks.commitLength(block, recovered.getLength());
       if (recovered.getLength() > 0) {
         sealedBlocks.add(
             Blocks.commitReplicas(
@@ -124,10 +137,12 @@ public final class RecoveryCommands {
       }
     }
     List<BlockRecord> openBlocks = tables.blocks.getOpenBlocks(file);
-    if (openBlocks.stream()
-        .flatMap(block -> block.getReplicasList().stream())
-        .anyMatch(ReplicaRecord::getDeclaredLost)) {
-      // If the declared replica was full, the blocks after it may hold flushed bytes.
+    if (overfull
+        || openBlocks.stream()
+            .flatMap(block -> block.getReplicasList().stream())
+            .anyMatch(ReplicaRecord::getDeclaredLost)) {
+      // If the declared replica or the overfull block was full, the blocks after it may hold
+      // flushed bytes.
       openBlocks.stream().skip(command.getBlocksCount()).forEach(this::quarantineMembers);
     }
     sealedBlocks.forEach(block -> writers.sealBlock(file, block));

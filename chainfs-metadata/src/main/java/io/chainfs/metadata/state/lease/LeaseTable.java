@@ -366,17 +366,27 @@ public final class LeaseTable {
     stagedFileIds.computeIfPresent(
         new Destination(file.getStaging()),
         (unused, ids) -> ids.remove(file.getFileId()) && ids.isEmpty() ? null : ids);
+    tree.setCreditBytes(file.getFileId(), 0);
     assignCredit(new Destination(file.getStaging()));
   }
 
-  /** The length of a file is the quota credit of only the oldest staged file that would free it. */
+  /**
+   * The length of a file is the quota credit of only the oldest staged file that would free it. The
+   * next one loses its credit if the oldest has just arrived.
+   */
   private void assignCredit(Destination destination) {
+    boolean assigned = false;
     for (long fileId : stagedFileIds.getOrDefault(destination, Set.of())) {
-      if (!requireNonNull(files.get(fileId)).getStaging().getTrashReplaced()) {
-        Inode replaced = namespace.findChild(destination.directoryId(), destination.name());
-        tree.setCreditBytes(fileId, replaced == null ? 0 : replaced.getSealedLength());
+      if (requireNonNull(files.get(fileId)).getStaging().getTrashReplaced()) {
+        continue;
+      }
+      if (assigned) {
+        tree.setCreditBytes(fileId, 0);
         return;
       }
+      Inode replaced = namespace.findChild(destination.directoryId(), destination.name());
+      tree.setCreditBytes(fileId, replaced == null ? 0 : replaced.getSealedLength());
+      assigned = true;
     }
   }
 }
