@@ -33,6 +33,7 @@ import io.chainfs.protocol.message.RenewLeasesRequest;
 import io.chainfs.protocol.message.ReplaceMemberRequest;
 import io.chainfs.protocol.message.SurveyNodeResponse;
 import io.chainfs.protocol.message.WriterHandle;
+import io.chainfs.testing.ExpectedFailure;
 import io.chainfs.transport.Network;
 import io.chainfs.transport.rpc.RpcServer;
 import java.io.IOException;
@@ -44,6 +45,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.apache.ratis.util.FileUtils;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -131,6 +133,65 @@ class GroupOperationsTest {
     registerStaleNode();
 
     assertNoOldNamespaceIsServed();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void groupOnDiskSnapshotsThatReachesUpToTwoStaleHostsServesNoOldNamespace(int staleCount)
+      throws IOException {
+    restartOnDiskSnapshotWithStaleNodes(staleCount);
+
+    assertThatThrownBy(() -> callWithDefaultRequest(NamespaceMethods.LIST_DIRECTORY))
+        .hasMessageContaining("may be an old copy");
+  }
+
+  @Test
+  @ExpectedFailure("listing of the old copy")
+  void groupOnDiskSnapshotsThatReachesThreeStaleHostsServesNoOldNamespace() throws IOException {
+    restartOnDiskSnapshotWithStaleNodes(3);
+
+    assertNoOldNamespaceIsServed();
+  }
+
+  @Test
+  void decommissionsReplaceTheMissingWitnesses() throws IOException {
+    List<String> addresses = restartOnDiskSnapshotWithStaleNodes(2);
+    assertThatThrownBy(() -> callWithDefaultRequest(AdminMethods.LIST_OPEN_FILES))
+        .hasMessageContaining("hostCount=2")
+        .hasMessageContaining("admin decommission");
+
+    for (String address : addresses.subList(2, 4)) {
+      fixture.callLeader(
+          AdminMethods.DECOMMISSION_NODE,
+          DecommissionNodeRequest.newBuilder().setNode(address).build());
+    }
+
+    assertThat(fixture.listRoot()).containsExactly("/first");
+  }
+
+  /** Of six nodes, only the first {@code staleCount} run. They have missed /confirmed. */
+  private List<String> restartOnDiskSnapshotWithStaleNodes(int staleCount) throws IOException {
+    startGroup(1);
+    List<String> addresses = Stream.generate(MemberAddresses::findFreeAddress).limit(6).toList();
+    for (int index = 0; index < addresses.size(); index++) {
+      witnessed = registerNumberedNode(index, addresses.get(index));
+    }
+    servers.get(0).close();
+    Path image = moveDirectory(0);
+    MetadataServerTest.copyDirectory(image, fixture.getDirectory(0), path -> true);
+    try (MetadataServer server = startServer(0)) {
+      for (int index = 0; index < addresses.size(); index++) {
+        registerNumberedNode(index, addresses.get(index));
+      }
+      fixture.createDirectory("/confirmed");
+    }
+    FileUtils.deleteFully(fixture.getDirectory(0));
+    Files.move(image, fixture.getDirectory(0));
+    startServer(0);
+    for (int index = 0; index < staleCount; index++) {
+      registerNumberedNode(index, addresses.get(index));
+    }
+    return addresses;
   }
 
   @Test

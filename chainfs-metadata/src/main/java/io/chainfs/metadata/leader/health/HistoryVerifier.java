@@ -12,19 +12,22 @@ import io.chainfs.protocol.message.Authority;
 import io.chainfs.protocol.message.Empty;
 import io.chainfs.protocol.message.ErrorCode;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.Collectors;
 
 /**
  * Compares this member's log with the entries that storage nodes have witnessed. Members that all
  * start on old directories agree with each other, so only a storage node can reveal that.
  *
- * <p>One node confirms a log, so that a start after a power loss needs no operator. A log from a
- * copied directory needs all of them, because any one may have been down since the copy was made.
+ * <p>Three hosts confirm a log, because two may have been down since a disk snapshot was taken.
+ * Fewer suffice if a start without two hosts leaves no more. A log from a copied directory needs
+ * all nodes.
  */
 public final class HistoryVerifier {
   /** The other nodes answer through their registrations and heartbeats. */
@@ -40,6 +43,9 @@ public final class HistoryVerifier {
 
   /** The nodes that have yet to answer for a log from a copy. */
   private final Set<Long> silentStorageIds = new TreeSet<>();
+
+  private final Set<Long> answeredStorageIds = new HashSet<>();
+  private final Set<String> witnessHosts = new HashSet<>();
 
   private CompletableFuture<Void> round = CompletableFuture.completedFuture(null);
 
@@ -60,12 +66,12 @@ public final class HistoryVerifier {
     tryConfirm();
   }
 
-  /** Completes once a node has confirmed the log, or fails with {@code UNAVAILABLE} for now. */
+  /** Completes once the nodes have confirmed the log, or fails with {@code UNAVAILABLE} for now. */
   public CompletableFuture<Void> awaitConfirmation() {
     if (round.isDone()) {
       removeRetiredNodes();
     }
-    if (!historyConfirmed.get() && areRestoredNodesRetired()) {
+    if (!historyConfirmed.get() && (areRestoredNodesRetired() || hasEnoughWitnesses())) {
       historyConfirmed.set(true);
     }
     if (tryConfirm()) {
@@ -73,7 +79,7 @@ public final class HistoryVerifier {
     }
     if (round.isDone()) {
       round = new CompletableFuture<>();
-      (silentStorageIds.isEmpty() ? registry.getNodes() : listSilentNodes())
+      (silentStorageIds.isEmpty() ? listUnansweredNodes() : listSilentNodes())
           .stream().limit(MAX_QUERIED_NODE_COUNT).forEach(this::queryNode);
       ChainFsException error = createUnconfirmedError();
       runtime.schedule(ROUND_DURATION, () -> round.completeExceptionally(error));
@@ -110,8 +116,8 @@ public final class HistoryVerifier {
               .formatted(witnessedLogIndex, storageId));
     }
     silentStorageIds.remove(storageId);
-    if (!historyConfirmed.get() && isWitness(storageId, journalLost)) {
-      historyConfirmed.set(true);
+    if (!historyConfirmed.get()) {
+      recordAnswer(storageId, journalLost);
     }
     if (tryConfirm() && !round.isDone()) {
       runtime.execute(() -> round.complete(null));
@@ -159,8 +165,36 @@ public final class HistoryVerifier {
    * A lost journal may have held later entries. After a restore, such nodes and those that are
    * newer than its source may be the only ones left.
    */
-  private boolean isWitness(long storageId, boolean journalLost) {
-    return awaitsFirstRegistration() || (!journalLost && registry.findNode(storageId) != null);
+  private void recordAnswer(long storageId, boolean journalLost) {
+    Node node = registry.findNode(storageId);
+    if (node != null) {
+      answeredStorageIds.add(storageId);
+      if (!journalLost) {
+        witnessHosts.add(node.getHost());
+      }
+    }
+    if (awaitsFirstRegistration() || hasEnoughWitnesses()) {
+      historyConfirmed.set(true);
+    }
+  }
+
+  private boolean hasEnoughWitnesses() {
+    if (witnessHosts.isEmpty()) {
+      return false;
+    }
+    Set<String> silentHosts =
+        listUnansweredNodes().stream()
+            .filter(node -> !NodeTable.isRetired(node.getRecord()))
+            .map(Node::getHost)
+            .filter(host -> !witnessHosts.contains(host))
+            .collect(Collectors.toSet());
+    return witnessHosts.size() >= Limits.REPLICA_COUNT || silentHosts.size() < Limits.REPLICA_COUNT;
+  }
+
+  private List<Node> listUnansweredNodes() {
+    return registry.getNodes().stream()
+        .filter(node -> !answeredStorageIds.contains(node.getStorageId()))
+        .toList();
   }
 
   private boolean awaitsFirstRegistration() {
@@ -169,7 +203,9 @@ public final class HistoryVerifier {
 
   /** Like {@link #awaitConfirmation}, unless decommissions can replace the confirmation. */
   public CompletableFuture<Void> awaitDecommissionPermission() {
-    return awaitsFirstRegistration() || canDecommissionSilentNodes()
+    return awaitsFirstRegistration()
+            || canDecommissionSilentNodes()
+            || (!witnessHosts.isEmpty() && silentStorageIds.isEmpty())
         ? CompletableFuture.completedFuture(null)
         : awaitConfirmation();
   }
@@ -221,6 +257,17 @@ public final class HistoryVerifier {
                   canDecommissionSilentNodes()
                       ? "'chainfs admin decommission' for each, or "
                       : ""));
+    }
+    if (!witnessHosts.isEmpty()) {
+      return new ChainFsException(
+          ErrorCode.UNAVAILABLE,
+          "the metadata may be an old copy, because only hostCount=%d storage hosts have confirmed its log since this member started; start more nodes, such as %s, or run 'chainfs admin decommission' for those that are gone"
+              .formatted(
+                  witnessHosts.size(),
+                  listUnansweredNodes().stream()
+                      .limit(MAX_QUERIED_NODE_COUNT)
+                      .map(Node::getAddress)
+                      .toList()));
     }
     return new ChainFsException(
         ErrorCode.UNAVAILABLE,
