@@ -95,6 +95,16 @@ class RetentionClockTest {
   }
 
   @Test
+  void clockJumpMovesNoFileWithAnExplicitTimeToTheTrash() {
+    setRetention(/* skipTrash= */ false);
+    writeFile();
+    setModificationTime(fixture.timeMillis);
+    fixture.timeMillis += JUMP.toMillis();
+
+    assertExpiryAfter(MAX_AGE);
+  }
+
+  @Test
   void fileClosedBeforeFinalizationWhileTheClockWasBehindKeepsItsFullAge() {
     fixture = new StateFixture(3);
     advanceTime(Duration.ofDays(1));

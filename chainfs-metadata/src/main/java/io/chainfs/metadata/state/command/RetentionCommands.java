@@ -16,8 +16,8 @@ import io.chainfs.protocol.message.SetRetentionRequest;
  *
  * <p>The deepest rule applies, and only to closed files. A file must be old enough by both the wall
  * clock and the cluster's uptime, so a wrong clock expires nothing early, and downtime delays
- * expiry. If a client has set the modification time, only a rule without the trash has a second
- * clock, which follows the wall clock but runs no faster than the uptime.
+ * expiry. If a client has set the modification time, the second clock follows the wall clock, but
+ * runs no faster than the uptime.
  */
 public final class RetentionCommands {
   private static final long MIN_AGE_MILLIS = 1000;
@@ -50,7 +50,7 @@ public final class RetentionCommands {
 
   /** Checks each file again, because it or its rule may have changed since the leader's scan. */
   public void expireFiles(ExpireFilesCommand command, long timeMillis) throws ChainFsException {
-    // One leader's wrong wall clock must not delete anything permanently.
+    // One leader's wrong wall clock must not expire anything.
     long slewedMillis = Math.min(timeMillis, tables.counters.advanceSlewedTime(timeMillis));
     for (long fileId : command.getFileIdsList()) {
       ResolvedPath resolved = tables.namespace.findPath(fileId);
@@ -60,10 +60,11 @@ public final class RetentionCommands {
       Inode file = resolved.getLastEntry().inode();
       RetentionRule rule = tables.retention.findEffectiveRule(resolved);
       boolean useTrash = rule != null && command.getUseTrash() && !rule.getSkipTrash();
+      boolean trustsWallClock = useTrash && !tables.counters.getFeatureLevel().slewsClockForTrash();
       if (rule == null
           || tables.writerRecords.isProtected(file)
           || !RetentionTable.isExpired(file, rule, timeMillis)
-          || !isAgeConfirmed(file, rule, useTrash ? timeMillis : slewedMillis)) {
+          || !isAgeConfirmed(file, rule, trustsWallClock ? timeMillis : slewedMillis)) {
         continue;
       }
       tables.audit.recordMutation(
