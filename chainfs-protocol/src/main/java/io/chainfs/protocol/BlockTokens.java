@@ -5,6 +5,7 @@ import io.chainfs.protocol.message.ErrorCode;
 import io.chainfs.protocol.message.Pipeline;
 import io.chainfs.protocol.message.ReplicaLength;
 import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.security.GeneralSecurityException;
 import java.security.MessageDigest;
 import java.time.Duration;
@@ -28,8 +29,14 @@ public final class BlockTokens {
   private static final byte LENGTH_SCOPE = 3;
   private static final byte LENGTH_QUERY_SCOPE = 4;
 
+  /** Set in the signed scope if the user's name follows it. */
+  private static final byte USER_FLAG = 0x40;
+
+  private static final byte[] ANY_USER = {};
+
   private final List<ByteString> keys;
   private final List<Mac> macs;
+  private final byte[] user;
 
   public BlockTokens(ByteString key) {
     this(List.of(key));
@@ -37,8 +44,21 @@ public final class BlockTokens {
 
   /** Signs with the first key, and accepts all. */
   public BlockTokens(List<ByteString> keys) {
-    this.keys = List.copyOf(keys);
-    macs = keys.stream().map(BlockTokens::createMac).toList();
+    this(List.copyOf(keys), keys.stream().map(BlockTokens::createMac).toList(), ANY_USER);
+  }
+
+  private BlockTokens(List<ByteString> keys, List<Mac> macs, byte[] user) {
+    this.keys = keys;
+    this.macs = macs;
+    this.user = user;
+  }
+
+  /**
+   * Returns a view that signs tokens for only this user. It accepts those, and tokens for any user.
+   * Nodes before release 0.6.0 refuse its tokens.
+   */
+  public BlockTokens bindToUser(String userName) {
+    return new BlockTokens(keys, macs, userName.getBytes(StandardCharsets.UTF_8));
   }
 
   public List<ByteString> getKeys() {
@@ -47,28 +67,37 @@ public final class BlockTokens {
 
   public ByteString createReadToken(long blockId, long nowMillis) {
     return createToken(
-        macs.get(0), READ_SCOPE, encodeLong(blockId), nowMillis + LIFETIME.toMillis());
+        macs.get(0), user, READ_SCOPE, encodeLong(blockId), nowMillis + LIFETIME.toMillis());
   }
 
   /** Returns a token for the first {@code length} bytes. Nodes before release 0.5.0 refuse it. */
   public ByteString createPrefixToken(long blockId, long length, long nowMillis) {
     ByteString suffix = ByteString.copyFrom(encodeLong(length));
     return createToken(
-            macs.get(0), READ_SCOPE, encodeBlock(blockId, suffix), nowMillis + LIFETIME.toMillis())
+            macs.get(0),
+            user,
+            READ_SCOPE,
+            encodeBlock(blockId, suffix),
+            nowMillis + LIFETIME.toMillis())
         .concat(suffix);
   }
 
   /** Returns a token that permits asking for the block's length, but not reading it. */
   public ByteString createLengthQueryToken(long blockId, long nowMillis) {
     return createToken(
-        macs.get(0), LENGTH_QUERY_SCOPE, encodeLong(blockId), nowMillis + LIFETIME.toMillis());
+        macs.get(0),
+        user,
+        LENGTH_QUERY_SCOPE,
+        encodeLong(blockId),
+        nowMillis + LIFETIME.toMillis());
   }
 
   /** Returns the pipeline with a token that covers its members, sources and stamps. */
   public Pipeline signPipeline(Pipeline pipeline, long nowMillis) {
     long expiryMillis = nowMillis + LIFETIME.toMillis();
     return pipeline.toBuilder()
-        .setToken(createToken(macs.get(0), PIPELINE_SCOPE, encodePipeline(pipeline), expiryMillis))
+        .setToken(
+            createToken(macs.get(0), user, PIPELINE_SCOPE, encodePipeline(pipeline), expiryMillis))
         .build();
   }
 
@@ -76,7 +105,8 @@ public final class BlockTokens {
   public ReplicaLength signLength(long blockId, ReplicaLength length) {
     return length.toBuilder()
         .setSignature(
-            createToken(macs.get(0), LENGTH_SCOPE, encodeLength(blockId, length), Long.MAX_VALUE))
+            createToken(
+                macs.get(0), ANY_USER, LENGTH_SCOPE, encodeLength(blockId, length), Long.MAX_VALUE))
         .build();
   }
 
@@ -118,7 +148,8 @@ public final class BlockTokens {
       ByteString token, byte[] subject, long blockId, long nowMillis, byte... scopes)
       throws ChainFsException {
     long expiryMillis = token.size() == TOKEN_BYTES ? token.asReadOnlyByteBuffer().getLong() : 0;
-    if (!isSigned(token, subject, expiryMillis, scopes)) {
+    if (!isSigned(token, user, subject, expiryMillis, scopes)
+        && !isSigned(token, ANY_USER, subject, expiryMillis, scopes)) {
       throw new ChainFsException(
           ErrorCode.PERMISSION_DENIED, "invalid block token for blockId=" + blockId);
     }
@@ -128,10 +159,11 @@ public final class BlockTokens {
     }
   }
 
-  private boolean isSigned(ByteString token, byte[] subject, long expiryMillis, byte[] scopes) {
+  private boolean isSigned(
+      ByteString token, byte[] userName, byte[] subject, long expiryMillis, byte[] scopes) {
     for (Mac mac : macs) {
       for (byte scope : scopes) {
-        ByteString expected = createToken(mac, scope, subject, expiryMillis);
+        ByteString expected = createToken(mac, userName, scope, subject, expiryMillis);
         if (MessageDigest.isEqual(expected.toByteArray(), token.toByteArray())) {
           return true;
         }
@@ -150,8 +182,15 @@ public final class BlockTokens {
     }
   }
 
-  private static ByteString createToken(Mac mac, byte scope, byte[] subject, long expiryMillis) {
-    mac.update(scope);
+  private static ByteString createToken(
+      Mac mac, byte[] userName, byte scope, byte[] subject, long expiryMillis) {
+    if (userName.length == 0) {
+      mac.update(scope);
+    } else {
+      mac.update((byte) (scope | USER_FLAG));
+      mac.update(encodeLong(userName.length));
+      mac.update(userName);
+    }
     mac.update(encodeLong(expiryMillis));
     ByteBuffer token = ByteBuffer.allocate(TOKEN_BYTES).putLong(expiryMillis);
     return ByteString.copyFrom(token.put(mac.doFinal(subject), 0, SIGNATURE_BYTES).flip());

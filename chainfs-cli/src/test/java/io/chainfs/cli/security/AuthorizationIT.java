@@ -196,6 +196,23 @@ class AuthorizationIT extends SecureClusterTestBase {
   }
 
   @Test
+  void tokensAreValidOnlyForTheirUser() throws IOException {
+    ChainFsClient owner = connectClient(Role.USER, "ingest");
+    Path guest = issueCertificate(Role.USER, "guest");
+    ChainFsClient other = connectClient(guest.toString());
+    LocatedBlock block = writeBlockOfFirstShard(owner, owner, createDirectory(0755), 0600);
+    Pipeline pipeline = createPipelineOfFirstShard(owner.getAdmin());
+
+    assertDenied("invalid block token", () -> readReplica(other, block.getReplicas(0), block));
+    assertDenied("invalid block token", () -> getReplicaLength(other, block.getReplicas(0), block));
+    String headAddress = pipeline.getMembers(0).getAddress();
+    try (FramePeer head = new FramePeer(new TlsClients(guest).openSocket(headAddress))) {
+      head.sendOpenStream(OpenStream.newBuilder().setPipeline(pipeline).build());
+      assertThat(head.receiveStreamError()).isEqualTo(ErrorCode.PERMISSION_DENIED);
+    }
+  }
+
+  @Test
   void writeRequiresTokenOfThatPipeline() throws IOException {
     Path identity = issueCertificate(Role.USER, "ingest");
     ChainFsAdmin client = connectClient(identity.toString()).getAdmin();
@@ -284,7 +301,7 @@ class AuthorizationIT extends SecureClusterTestBase {
               .setCall(
                   CallId.newBuilder()
                       .setStartElapsedMillis(0)
-                      .setClientId("token-test")
+                      .setClientId("token-test" + directory.replace('/', '-'))
                       .setSequence(sequence))
               .setPath(directory + "/" + sequence)
               .build();

@@ -471,7 +471,9 @@ class MetadataServiceTest {
 
   @Test
   void responsesCarryValidTokensAndListDegradedReplicasLast() throws Exception {
-    BlockTokens tokens = new BlockTokens(leader.context.getView().getSummary().getTokenKey());
+    BlockTokens tokens =
+        new BlockTokens(leader.context.getView().getSummary().getTokenKey())
+            .bindToUser(client.getIdentity().name());
     restartLeader();
     OpenWriterResponse writer = simulation.await(createFile("/file"));
     tokens.verifyPipeline(writer.getPipeline(), client.getEventLoop().currentTimeMillis());

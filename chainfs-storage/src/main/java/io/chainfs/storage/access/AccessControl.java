@@ -96,14 +96,18 @@ public final class AccessControl {
     BlockTokens verifier = checkServing();
     return peer.role() == Role.NODE
         ? Long.MAX_VALUE
-        : verifier.verifyReadToken(token, blockId, loop.currentTimeMillis());
+        : verifier
+            .bindToUser(peer.name())
+            .verifyReadToken(token, blockId, loop.currentTimeMillis());
   }
 
   public void checkLengthQuery(PeerIdentity peer, long blockId, ByteString token)
       throws ChainFsException {
     BlockTokens verifier = checkServing();
     if (peer.role() != Role.NODE) {
-      verifier.verifyLengthQueryToken(token, blockId, loop.currentTimeMillis());
+      verifier
+          .bindToUser(peer.name())
+          .verifyLengthQueryToken(token, blockId, loop.currentTimeMillis());
     }
   }
 
@@ -112,7 +116,7 @@ public final class AccessControl {
       throws ChainFsException {
     BlockTokens verifier = checkServing();
     if (peer.role() != Role.NODE) {
-      verifier.verifyPipeline(pipeline, loop.currentTimeMillis());
+      verifier.bindToUser(peer.name()).verifyPipeline(pipeline, loop.currentTimeMillis());
     }
     if (pipeline.getMembersCount() != Limits.REPLICA_COUNT
         || memberIndex < 0

@@ -263,10 +263,10 @@ public final class NamespaceHandlers {
   private ListDirectoryResponse listDirectory(Caller caller, ListDirectoryRequest request)
       throws ChainFsException {
     ListDirectoryResponse page = state.getReader().listDirectory(caller, request);
-    return request.getListOpenBlocks() ? addOpenBlocks(page) : page;
+    return request.getListOpenBlocks() ? addOpenBlocks(caller, page) : page;
   }
 
-  private ListDirectoryResponse addOpenBlocks(ListDirectoryResponse page) {
+  private ListDirectoryResponse addOpenBlocks(Caller caller, ListDirectoryResponse page) {
     ListDirectoryResponse.Builder response = page.toBuilder();
     int byteCount = page.getSerializedSize();
     for (FileInfo file : page.getEntriesList()) {
@@ -276,7 +276,8 @@ public final class NamespaceHandlers {
                 .getBlockReader()
                 .findOpenBlocks(file)
                 .createResponse(
-                    leader::isDegraded, block -> createToken(block, /* lengthOnly= */ true));
+                    leader::isDegraded,
+                    block -> createToken(caller.getUser(), block, /* lengthOnly= */ true));
         response.putOpenBlocks(file.getFileId(), blocks);
         byteCount += blocks.getSerializedSize();
       }
@@ -291,7 +292,8 @@ public final class NamespaceHandlers {
         .thenApply(
             page ->
                 page.createResponse(
-                    leader::isDegraded, block -> createToken(block, request.getLengthOnly())))
+                    leader::isDegraded,
+                    block -> createToken(peer.name(), block, request.getLengthOnly())))
         .thenApply(response -> request.getLengthOnly() ? response : addHandle(peer, response));
   }
 
@@ -388,7 +390,9 @@ public final class NamespaceHandlers {
             result -> {
               OpenWriterResponse.Builder response = result.getWriter().toBuilder();
               if (response.hasPipeline()) {
-                response.setPipeline(signPipeline(response.getPipeline(), /* bulk= */ false));
+                response.setPipeline(
+                    signPipeline(
+                        command.getCaller().getUser(), response.getPipeline(), /* bulk= */ false));
               }
               return response
                   .setLeaseTimeoutMillis(leader.getLeaseTimeout().toMillis())
@@ -464,7 +468,7 @@ public final class NamespaceHandlers {
     }
     return context
         .propose(command.setAllocatePipeline(allocate).build(), RequestClass.RECOVERY)
-        .thenApply(result -> signPipeline(result.getPipeline(), request.getBulk()));
+        .thenApply(result -> signPipeline(peer.name(), result.getPipeline(), request.getBulk()));
   }
 
   private CompletableFuture<Empty> commitWrite(PeerIdentity peer, CommitRequest request) {
@@ -542,7 +546,7 @@ public final class NamespaceHandlers {
   }
 
   /** Adds the spares and the token. */
-  private Pipeline signPipeline(Pipeline pipeline, boolean bulk) {
+  private Pipeline signPipeline(String user, Pipeline pipeline, boolean bulk) {
     HostCache hosts = context.getRpcClient().getHostCache();
     Pipeline extended =
         hosts.addHints(
@@ -550,26 +554,28 @@ public final class NamespaceHandlers {
                 .addAllSpares(leader.chooseSpares(pipeline, bulk))
                 .setAcceptsEarlyPackets(FeatureLevel.of(state.getSummary()).acceptsEarlyPackets())
                 .build());
-    return getTokens().signPipeline(extended, context.getEventLoop().currentTimeMillis());
+    return getTokens(user).signPipeline(extended, context.getEventLoop().currentTimeMillis());
   }
 
-  private ByteString createToken(LocatedBlockOrBuilder block, boolean lengthOnly) {
+  private ByteString createToken(String user, LocatedBlockOrBuilder block, boolean lengthOnly) {
     long nowMillis = context.getEventLoop().currentTimeMillis();
     if (lengthOnly) {
-      return getTokens().createLengthQueryToken(block.getBlockId(), nowMillis);
+      return getTokens(user).createLengthQueryToken(block.getBlockId(), nowMillis);
     }
     // The replicas of a truncated file keep the bytes that were cut.
     return block.getSealed() && FeatureLevel.of(state.getSummary()).boundsReadTokens()
-        ? getTokens().createPrefixToken(block.getBlockId(), block.getLength(), nowMillis)
-        : getTokens().createReadToken(block.getBlockId(), nowMillis);
+        ? getTokens(user).createPrefixToken(block.getBlockId(), block.getLength(), nowMillis)
+        : getTokens(user).createReadToken(block.getBlockId(), nowMillis);
   }
 
   /** The first log entry sets the key, so it exists whenever a block does. */
-  private BlockTokens getTokens() {
+  private BlockTokens getTokens(String user) {
     ByteString key = state.getSummary().getTokenKey();
     if (tokens == null || !tokens.getKeys().contains(key)) {
       tokens = new BlockTokens(key);
     }
-    return tokens;
+    return FeatureLevel.of(state.getSummary()).bindsTokensToUsers()
+        ? tokens.bindToUser(user)
+        : tokens;
   }
 }

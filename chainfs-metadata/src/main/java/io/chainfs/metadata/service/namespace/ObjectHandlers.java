@@ -5,6 +5,7 @@ import static io.chainfs.metadata.service.namespace.NamespaceHandlers.runQuery;
 import static java.util.Objects.requireNonNullElse;
 
 import com.google.protobuf.MessageLite;
+import io.chainfs.metadata.message.Caller;
 import io.chainfs.metadata.message.Command;
 import io.chainfs.metadata.message.CommandResult;
 import io.chainfs.metadata.service.context.LeaderContext;
@@ -21,7 +22,7 @@ import io.chainfs.protocol.message.FileInfo;
 import io.chainfs.protocol.message.ListDirectoryResponse;
 import io.chainfs.transport.PeerIdentity;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.UnaryOperator;
+import java.util.function.BiFunction;
 
 /** Turns the calls of the S3 endpoint into commands and queries, for one leadership. */
 record ObjectHandlers(
@@ -29,7 +30,7 @@ record ObjectHandlers(
     ObjectReader reader,
     QueryBatcher queryBatcher,
     SubtreeGuard subtreeGuard,
-    UnaryOperator<ListDirectoryResponse> openBlockLocator) {
+    BiFunction<Caller, ListDirectoryResponse, ListDirectoryResponse> openBlockLocator) {
 
   void registerHandlers() {
     context.register(
@@ -38,7 +39,7 @@ record ObjectHandlers(
     registerQuery(
         ObjectMethods.LIST_OBJECTS,
         RequestClass.BULK,
-        (caller, request) -> openBlockLocator.apply(reader.listObjects(caller, request)));
+        (caller, request) -> openBlockLocator.apply(caller, reader.listObjects(caller, request)));
     registerQuery(ObjectMethods.LIST_UPLOADS, RequestClass.BULK, reader::listUploads);
     registerQuery(ObjectMethods.LIST_PARTS, RequestClass.BULK, reader::listParts);
     registerQuery(
