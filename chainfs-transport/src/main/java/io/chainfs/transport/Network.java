@@ -3,6 +3,7 @@ package io.chainfs.transport;
 import io.netty.buffer.ByteBufAllocator;
 import java.io.IOException;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -28,6 +29,11 @@ public interface Network {
 
   default HostCache getHostCache() {
     return HostCache.NONE;
+  }
+
+  /** Empty without TLS. */
+  default Optional<Revocations> findRevocations() {
+    return Optional.empty();
   }
 
   /**

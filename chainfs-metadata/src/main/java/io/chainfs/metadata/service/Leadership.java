@@ -11,6 +11,7 @@ import io.chainfs.metadata.service.deletion.DeletionBarrier;
 import io.chainfs.metadata.service.deletion.ReclaimDriver;
 import io.chainfs.metadata.service.deletion.WriterFencer;
 import io.chainfs.metadata.service.group.ReachabilityMonitor;
+import io.chainfs.metadata.service.group.RevocationRecorder;
 import io.chainfs.metadata.service.group.UpgradeHandler;
 import io.chainfs.metadata.service.namespace.NamespaceHandlers;
 import io.chainfs.metadata.service.namespace.NamespaceMaintenance;
@@ -69,6 +70,11 @@ final class Leadership {
     UpgradeHandler upgrades = new UpgradeHandler(context, dependencies);
     context.register(GroupMethods.UPGRADE, (peer, request) -> upgrades.handleUpgrade(request));
     new ReachabilityMonitor(dependencies.log(), context).scheduleRound();
+    dependencies
+        .network()
+        .findRevocations()
+        .map(known -> new RevocationRecorder(context, known, state.listRevokedCertificateIds()))
+        .ifPresent(RevocationRecorder::recordRevocations);
     reclaimDriver.continueReclaim();
     if (state.getSummary().getTokenKey().isEmpty()) {
       // Clients need the cluster's UUID, which derives from the first entry.

@@ -11,6 +11,7 @@ import io.chainfs.transport.HostCache;
 import io.chainfs.transport.Network;
 import io.chainfs.transport.PeerIdentity;
 import io.chainfs.transport.RefusalFrames;
+import io.chainfs.transport.Revocations;
 import io.chainfs.transport.TrafficClass;
 import io.chainfs.transport.TransportSettings;
 import io.netty.buffer.ByteBuf;
@@ -20,6 +21,7 @@ import io.netty.channel.ChannelInitializer;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -78,6 +80,11 @@ final class NettyNetwork implements Network {
   @Override
   public HostCache getHostCache() {
     return HostResolver.PROCESS_RESOLVER;
+  }
+
+  @Override
+  public Optional<Revocations> findRevocations() {
+    return Optional.ofNullable(tls);
   }
 
   @Override

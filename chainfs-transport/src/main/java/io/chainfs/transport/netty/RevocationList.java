@@ -18,25 +18,28 @@ import java.security.cert.X509CRLEntry;
 import java.security.cert.X509Certificate;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import javax.security.auth.x500.X500Principal;
 
 /**
  * Refuses the certificates that a CA's CRL names. The JDK's own checker is not used, because it
- * refuses every certificate once the CRL is outdated, which would stop the cluster.
+ * refuses every certificate once the CRL is outdated, which would stop the cluster. Revocations
+ * only accumulate, so an older or absent file undoes none. Thread-safe.
  */
 final class RevocationList extends PKIXCertPathChecker {
-  private final Set<String> certificateIds = new HashSet<>();
-  private final Set<X500Principal> issuers = new HashSet<>();
+  private final Set<String> certificateIds = ConcurrentHashMap.newKeySet();
 
-  /** An absent {@code file} revokes nothing. */
-  RevocationList(Path file, List<X509Certificate> authorities)
+  /** Adds the revocations of {@code file}, which may be absent, and returns its lists' issuers. */
+  Set<X500Principal> addFile(Path file, List<X509Certificate> authorities)
       throws IOException, GeneralSecurityException {
+    Set<X500Principal> issuers = new HashSet<>();
     if (Files.notExists(file)) {
-      return;
+      return issuers;
     }
     List<X509CRL> lists = new ArrayList<>();
     try (InputStream input = Files.newInputStream(file)) {
@@ -66,21 +69,16 @@ final class RevocationList extends PKIXCertPathChecker {
         certificateIds.add(formatId(list.getIssuerX500Principal(), entry.getSerialNumber()));
       }
     }
-  }
-
-  private RevocationList(RevocationList first, RevocationList second) {
-    certificateIds.addAll(first.certificateIds);
-    certificateIds.addAll(second.certificateIds);
-    issuers.addAll(first.issuers);
-    issuers.addAll(second.issuers);
+    return issuers;
   }
 
   static String getCertificateId(X509Certificate certificate) {
     return formatId(certificate.getIssuerX500Principal(), certificate.getSerialNumber());
   }
 
-  RevocationList merge(RevocationList other) {
-    return new RevocationList(this, other);
+  /** Returns whether any ID is new. */
+  boolean addCertificateIds(Collection<String> addedIds) {
+    return certificateIds.addAll(addedIds);
   }
 
   boolean isRevoked(String certificateId) {
@@ -88,7 +86,8 @@ final class RevocationList extends PKIXCertPathChecker {
   }
 
   /** A list that omits a trusted CA may have overwritten that CA's revocations. */
-  void checkComplete(List<X509Certificate> authorities) throws CRLException {
+  static void checkComplete(Set<X500Principal> issuers, List<X509Certificate> authorities)
+      throws CRLException {
     for (X509Certificate authority : authorities) {
       if (!issuers.isEmpty() && !issuers.contains(authority.getSubjectX500Principal())) {
         throw new CRLException(
@@ -98,8 +97,8 @@ final class RevocationList extends PKIXCertPathChecker {
     }
   }
 
-  int getRevokedCount() {
-    return certificateIds.size();
+  Set<String> getCertificateIds() {
+    return Collections.unmodifiableSet(certificateIds);
   }
 
   @Override

@@ -5,6 +5,7 @@ import io.chainfs.protocol.ChainFsException;
 import io.chainfs.protocol.Role;
 import io.chainfs.protocol.message.ErrorCode;
 import io.chainfs.transport.PeerIdentity;
+import io.chainfs.transport.Revocations;
 import io.chainfs.transport.TransportSettings;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.Channel;
@@ -21,8 +22,10 @@ import java.security.cert.X509Certificate;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Locale;
+import java.util.Set;
 import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
@@ -46,7 +49,7 @@ import org.slf4j.LoggerFactory;
  * <p>Until it is closed, a context follows changes of its files, and closes the connections whose
  * peer has expired or is revoked. Thread-safe.
  */
-public final class TlsContext implements AutoCloseable {
+public final class TlsContext implements AutoCloseable, Revocations {
   public static final String CA_FILE = "ca.pem";
   public static final String CERTIFICATE_FILE = "certificate.pem";
 
@@ -158,7 +161,19 @@ public final class TlsContext implements AutoCloseable {
   }
 
   public int getRevokedCount() {
-    return directory.getCredentials().revocations().getRevokedCount();
+    return getCertificateIds().size();
+  }
+
+  @Override
+  public Set<String> getCertificateIds() {
+    return directory.getCredentials().revocations().getCertificateIds();
+  }
+
+  @Override
+  public void addCertificateIds(Collection<String> certificateIds) {
+    if (directory.getCredentials().revocations().addCertificateIds(certificateIds)) {
+      peers.closeUntrustedPeers();
+    }
   }
 
   @Override
@@ -166,7 +181,7 @@ public final class TlsContext implements AutoCloseable {
     periodicCheck.cancel(false);
   }
 
-  /** Throws {@link ConfigurationException} if the files are invalid. Nothing changes then. */
+  /** Throws {@link ConfigurationException} if the files are invalid. The certificate then stays. */
   void reloadFiles() {
     directory.reloadFiles();
     peers.closeUntrustedPeers();

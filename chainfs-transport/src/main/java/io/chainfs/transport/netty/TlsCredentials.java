@@ -65,8 +65,12 @@ record TlsCredentials(
   /** The store exists only in memory. PKCS #12 would spend 100 ms per context on key derivation. */
   private static final String KEY_STORE_TYPE = "JKS";
 
-  /** Throws {@link ConfigurationException} if a file is missing or invalid. */
-  static TlsCredentials load(Path directory, SslProvider serverProvider) {
+  /**
+   * Adds the directory's CRL to {@code revocations}. Throws {@link ConfigurationException} if a
+   * file is missing or invalid.
+   */
+  static TlsCredentials load(
+      Path directory, SslProvider serverProvider, RevocationList revocations) {
     File ca = getReadableFile(directory, TlsContext.CA_FILE);
     File certificate = getReadableFile(directory, TlsContext.CERTIFICATE_FILE);
     File key = getReadableFile(directory, TlsContext.KEY_FILE);
@@ -79,9 +83,9 @@ record TlsCredentials(
             TlsContext.CERTIFICATE_FILE + " expired at " + expiry);
       }
       List<X509Certificate> authorities = readCertificates(ca);
-      RevocationList revocations =
-          new RevocationList(directory.resolve(TlsContext.REVOCATION_FILE), authorities);
-      revocations.checkComplete(authorities);
+      RevocationList.checkComplete(
+          revocations.addFile(directory.resolve(TlsContext.REVOCATION_FILE), authorities),
+          authorities);
       if (revocations.isRevoked(RevocationList.getCertificateId(ownCertificate))) {
         throw new CertificateException(TlsContext.CERTIFICATE_FILE + " is revoked");
       }
@@ -131,23 +135,12 @@ record TlsCredentials(
     }
   }
 
-  /** Returns credentials that also refuse what a valid CRL in {@code directory} names. */
-  TlsCredentials addRevocations(Path directory) {
+  /** Also refuses what a valid CRL in {@code directory} names. */
+  void addRevocations(Path directory) {
     try {
-      RevocationList added =
-          new RevocationList(directory.resolve(TlsContext.REVOCATION_FILE), authorities);
-      return new TlsCredentials(
-          clientContext,
-          serverContext,
-          clientOnlyProbe,
-          subject,
-          certificateId,
-          expiry,
-          authorities,
-          trustManager,
-          revocations.merge(added));
+      revocations.addFile(directory.resolve(TlsContext.REVOCATION_FILE), authorities);
     } catch (IOException | GeneralSecurityException e) {
-      return this;
+      // The failed reload has reported the invalid files.
     }
   }
 

@@ -29,17 +29,17 @@ final class TlsDirectory {
     this.path = path;
     this.serverProvider = serverProvider;
     loadedVersions = readFileVersions();
-    credentials = TlsCredentials.load(path, serverProvider);
+    credentials = TlsCredentials.load(path, serverProvider, new RevocationList());
   }
 
   TlsCredentials getCredentials() {
     return credentials;
   }
 
-  /** Throws {@link ConfigurationException} if the files are invalid. Nothing changes then. */
+  /** Throws {@link ConfigurationException} if the files are invalid. The certificate then stays. */
   synchronized void reloadFiles() {
     List<String> versions = readFileVersions();
-    TlsCredentials loaded = TlsCredentials.load(path, serverProvider);
+    TlsCredentials loaded = TlsCredentials.load(path, serverProvider, credentials.revocations());
     Throwable error = loaded.findHandshakeError(credentials);
     if (error != null) {
       throw new ConfigurationException(
@@ -66,7 +66,7 @@ final class TlsDirectory {
     } catch (ConfigurationException e) {
       LOG.warn("The previous certificate stays in use: {}", e.getMessage());
       refusedVersions = versions;
-      credentials = credentials.addRevocations(path);
+      credentials.addRevocations(path);
     }
     return true;
   }

@@ -5,10 +5,12 @@ import io.chainfs.transport.ConnectionHandler;
 import io.chainfs.transport.EventLoop;
 import io.chainfs.transport.HostCache;
 import io.chainfs.transport.Network;
+import io.chainfs.transport.Revocations;
 import io.chainfs.transport.TrafficClass;
 import io.netty.buffer.ByteBufAllocator;
 import java.io.IOException;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -32,6 +34,11 @@ public record RelayNetwork(Network network, Network bulkNetwork) implements Netw
   @Override
   public HostCache getHostCache() {
     return network.getHostCache();
+  }
+
+  @Override
+  public Optional<Revocations> findRevocations() {
+    return network.findRevocations();
   }
 
   @Override

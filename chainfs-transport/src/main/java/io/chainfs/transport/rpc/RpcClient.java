@@ -6,6 +6,7 @@ import io.chainfs.protocol.RpcMethod;
 import io.chainfs.protocol.message.ErrorCode;
 import io.chainfs.transport.HostCache;
 import io.chainfs.transport.Network;
+import io.chainfs.transport.Revocations;
 import io.chainfs.transport.TrafficClass;
 import io.netty.buffer.ByteBuf;
 import java.time.Duration;
@@ -13,6 +14,7 @@ import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
@@ -35,6 +37,10 @@ public final class RpcClient {
 
   public HostCache getHostCache() {
     return network.getHostCache();
+  }
+
+  public Optional<Revocations> findRevocations() {
+    return network.findRevocations();
   }
 
   /** Fails with the server's error, {@code UNAVAILABLE}, {@code TIMEOUT} or {@code OVERLOADED}. */

@@ -1,0 +1,9 @@
+# An older or absent crl.pem made a revoked certificate valid again
+
+- **Found by** a model tester, from the record of [an earlier fix](second-ca-drops-revocations.md). A stale copy of the file took effect within a second, and `admin reload` exited 0.
+- **Cause.** Each reload replaced the process's revocations, and nothing but the file held them across a restart.
+- **Fix.** A process's revocations only grow. From level 6, the leader commits its own (`RevocationRecorder`), and every member adds the stored ones when it loads or applies them. A node gets the leader's with its registration, which precedes all service, at any level.
+- **Rejected.** Refusing a shorter list would block a renewal, and other PKIs drop expired certificates from their lists. A file in each server's directory misses new nodes.
+- **Tests.** `StaleRevocationListIT` installs an older list, deletes the list, and restarts one member and then all servers.
+- **What remains.** A gateway or client that restarts with an older file accepts a revoked *server* again. It has no other source that such a server could not forge. A revocation that only a follower's file has is stored once that member leads.
+- **Cost.** One row for each revoked certificate, about 45 bytes for each in a registration's response, and a comparison of two counts every 200 ms on a leader with TLS.
