@@ -166,7 +166,7 @@ The two `spare_a_concurrent_replacement` tests showed it within 30 rounds.
 A model tester's `open` of `done/7/file` failed with `ESTALE` in 37 and 38 of 50 attempts, after another machine had moved `7` from `incoming`, while a local thread renamed a file between two other directories.
 A directory has one dentry, so the kernel moves the old one. `__d_unalias` only tries `s_vfs_rename_mutex` and the old parent's lock, and the VFS retries once. The error changes nothing, and ends with the first lookup that gets both locks: beside a rename loop, 50 directories needed at most 5 repetitions each.
 
-It is not fixed: `remotelyMovedDirectoryOpensBesideLocalRenames` is an expected failure. None of these options was built.
+0.5.0 built none of these options. [0.6.0 has the first](bugs/mount-fails-valid-calls.md), with a timeout.
 
 | Option | Rejected because |
 |---|---|
@@ -175,6 +175,8 @@ It is not fixed: `remotelyMovedDirectoryOpensBesideLocalRenames` is an expected 
 | A new node ID under each parent | It would end the error. But a working directory would keep its old `..` for good, and inotify and locks would stay on the old inode: wrong answers in place of an error. |
 
 ## Moves by copying
+
+This section describes 0.5.0. [The trash has replaced these guesses.](bugs/mount-deletion-loses-log.md)
 
 `shutil.move` copies and deletes after any error, and [the guard](snapshots.md#counter-examples-to-the-sketch) knew only renames that snapshots forbid. A model tester lost the bytes that a log had synced after its copy:
 in 3 of 3 moves after `EDQUOT`, and in 6 of 24 after the `ESTALE` above, for which the mount gets no `RENAME`. It never sees `EXDEV`, or `ENOENT` for the destination's parent, either.

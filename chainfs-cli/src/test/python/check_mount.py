@@ -315,10 +315,11 @@ class MountTest(unittest.TestCase):
         self.assertEqual(self.remote_file.read_bytes(), b"abc")
 
     def test_mappings_change_nothing(self) -> None:
-        descriptor = self.open_file(self.cached / "file", os.O_RDWR | os.O_CREAT)
-        os.write(descriptor, b"abc")
-        with self.expect_errno(errno.ENODEV):
-            mmap.mmap(descriptor, 3)
+        with open(self.cached / "file", "w+b", buffering=0) as output:
+            output.write(b"abc")
+            with self.expect_errno(errno.ENODEV):
+                mmap.mmap(output.fileno(), 3)
+        descriptor = self.open_file(self.cached / "file", os.O_RDONLY)
         with mmap.mmap(descriptor, 3, access=mmap.ACCESS_COPY) as mapping:
             self.assertEqual(mapping[:], b"abc")
             mapping[0] = 0
@@ -446,8 +447,8 @@ class MountTest(unittest.TestCase):
         os.write(writer, b"old content")
         self.assertEqual((os.fstat(reader).st_ino, os.fstat(reader).st_size), (inode_number, 11))
         self.assertEqual(os.read(reader, 100), b"old content")
-        with self.expect_errno(errno.ESTALE):
-            os.ftruncate(writer, 0)
+        os.ftruncate(writer, 3)
+        self.assertEqual((self.second / "rotated").read_bytes(), b"old")
         with self.expect_errno(errno.ESTALE):
             os.fchmod(writer, 0o600)
         self.assertEqual(self.file.read_bytes(), b"new")
@@ -515,6 +516,137 @@ class MountTest(unittest.TestCase):
             path.rename(self.file)
             self.assertEqual(self.file.stat().st_mtime, 2000)
         os.truncate(self.file, 3)
+
+    def test_readers_continue_after_a_deletion_or_replacement(self) -> None:
+        for path in (self.file, self.remote_file):
+            for remove in (path.unlink, functools.partial(path.with_name("new").rename, path)):
+                self.file.write_bytes(b"old")
+                (self.first / "new").write_bytes(b"new")
+                reader = self.open_file(self.file, os.O_RDONLY)
+                with open(self.remote_file, "ab") as output:
+                    output.write(b" end")
+                remove()
+                status = os.fstat(reader)
+                self.assertEqual((status.st_nlink, status.st_size), (0, 7))
+                self.assertEqual([os.read(reader, 100) for _ in range(2)], [b"old end", b""])
+
+    def test_ftruncate_keeps_the_lease_and_needs_no_path(self) -> None:
+        directory = self.first / "directory"
+        directory.mkdir()
+        writer = self.open_file(self.file, APPEND)
+        os.write(writer, b"x" * 100)
+
+        def open_second_writer() -> None:
+            with self.expect_errno(errno.EBUSY):
+                os.open(self.remote_file, APPEND)
+
+        with self.repeat_calls(*[open_second_writer] * 8):
+            for length in range(99, 79, -1):
+                os.ftruncate(writer, length)
+        self.remote_file.rename(self.second / "directory/file")
+        os.ftruncate(writer, 1)
+        os.write(writer, b"y")
+        self.assertEqual((directory / "file").read_bytes(), b"xy")
+
+    def test_open_that_waits_for_a_writer_gets_its_length(self) -> None:
+        def finish_file(descriptor: int, length: int) -> None:
+            time.sleep(0.1)
+            os.write(descriptor, b"x" * 10)
+            os.ftruncate(descriptor, length)
+            os.close(descriptor)
+
+        for length in (10, 2):
+            with ThreadPoolExecutor(1) as pool:
+                pool.submit(finish_file, os.open(self.file, APPEND), length)
+                descriptor = None
+                while descriptor is None:
+                    with contextlib.suppress(OSError):
+                        descriptor = os.open(self.remote_file, APPEND)
+            os.write(descriptor, b"y")
+            self.assertEqual(os.lseek(descriptor, 0, os.SEEK_CUR), length + 1)
+            os.close(descriptor)
+
+    def test_kernel_copy_sees_a_flush_without_stat(self) -> None:
+        self.file.touch()
+        paths = (self.remote_file, self.cached / "file")
+        readers = [self.open_file(path, os.O_RDONLY) for path in paths]
+        self.file.write_bytes(b"abc")
+        for reader in readers:
+            deadline = time.monotonic() + 30
+            output = self.open_file(self.second / str(reader), os.O_WRONLY | os.O_CREAT)
+            # A refusal of the page is no false end of file.
+            with contextlib.suppress(OSError):
+                while os.copy_file_range(reader, output, 100, 0) == 0:
+                    self.assertLess(time.monotonic(), deadline)
+                    time.sleep(0.05)
+
+    def test_cached_pages_end_with_their_content(self) -> None:
+        self.file.write_bytes(b"old")
+        reader = self.open_file(self.cached / "file", os.O_RDONLY)
+        for content in (b"new", b"longer", b"x"):
+            self.read_by_sendfile(reader, 0)
+            self.file.write_bytes(content)
+            os.fstat(reader)
+            self.assertEqual(self.read_by_sendfile(reader, 0), content)
+
+    def test_file_with_a_writer_gets_no_cached_page(self) -> None:
+        writer = self.open_file(self.file, APPEND | os.O_DSYNC)
+        os.write(writer, b"old")
+        reader = self.open_file(self.cached / "file", os.O_RDONLY)
+        self.assertEqual(self.read_by_sendfile(reader, 0), b"old")
+        os.ftruncate(writer, 0)
+        os.write(writer, b"new")
+        self.assertEqual(self.read_by_sendfile(reader, 0), b"new")
+
+    def test_close_keeps_the_time_of_the_last_write(self) -> None:
+        with open(self.file, "wb", buffering=0) as output:
+            output.write(b"abc")
+            expected_nanos = os.fstat(output.fileno()).st_mtime_ns
+            time.sleep(0.02)
+        with open(self.remote_file, "ab"):
+            pass
+        for path in (self.remote_file, self.file):
+            self.assertEqual(path.stat().st_mtime_ns, expected_nanos)
+
+    def test_close_without_a_write_keeps_a_remotely_set_time(self) -> None:
+        self.file.write_bytes(b"abc")
+        with open(self.file, "ab"):
+            os.utime(self.remote_file, (1000, 2000))
+        self.open_file(self.file, APPEND)
+        self.assertEqual(self.remote_file.stat().st_mtime, 2000)
+
+    def test_changes_of_name_and_attributes_advance_the_change_time(self) -> None:
+        self.file.touch()
+        changes: list[Callable[[], object]] = [
+            lambda: os.utime(self.file, (1000, 2000)),
+            lambda: self.file.chmod(0o600),
+            lambda: self.file.rename(self.first / "other").rename(self.file),
+        ]
+        for change in changes:
+            previous_nanos = self.file.stat().st_ctime_ns
+            time.sleep(0.005)
+            change()
+            self.assertGreater(self.remote_file.stat().st_ctime_ns, previous_nanos)
+        self.assertEqual(self.remote_file.stat().st_mtime, 2000)
+
+    def test_locked_file_can_be_replaced(self) -> None:
+        self.file.write_bytes(b"old")
+        fcntl.flock(self.open_file(self.file, os.O_RDWR), fcntl.LOCK_EX)
+        (self.first / "new").write_bytes(b"new")
+        (self.first / "new").rename(self.file)
+        self.assertEqual(self.remote_file.read_bytes(), b"new")
+
+    def test_end_of_file_beside_a_rename_in_the_root(self) -> None:
+        for index in range(6):
+            name = f"renamed-in-root-{index}"
+            path, remote_path = (mount.parents[1] / name for mount in (self.first, self.second))
+            remote_path.write_bytes(b"0123456789")
+            reader = self.open_file(path, os.O_RDONLY)
+            os.truncate(remote_path, 4)
+            renamer = threading.Timer(0.0003 * index, path.rename, (f"{path}.old",))
+            renamer.start()
+            self.assertEqual(os.lseek(reader, 0, os.SEEK_END), 4)
+            renamer.join()
 
     def test_namespace(self) -> None:
         os.close(os.open(self.file, os.O_CREAT | os.O_EXCL, 0o600))

@@ -20,6 +20,8 @@ import java.util.List;
  *     fileId}
  * @param suspended whether the open file has no lease, because its writer has disconnected and may
  *     still resume
+ * @param changeTime that of the last change of content, name or attributes. Below feature level 6,
+ *     it is {@code modificationTime}.
  */
 public record FileStatus(
     String path,
@@ -37,7 +39,8 @@ public record FileStatus(
     long truncationCount,
     long originTag,
     long liveFileId,
-    boolean suspended) {
+    boolean suspended,
+    Instant changeTime) {
   /** Returns whether the mode gives an ordinary user all bits of {@code access}: 4, 2 and 1. */
   public boolean grantsAccess(String user, List<String> groups, int access) {
     int shift = owner.equals(user) ? 6 : groups.contains(group) ? 3 : 0;

@@ -354,6 +354,10 @@ final class StatusReader {
         file.getTruncationCount(),
         file.getOriginTag(),
         file.getLiveFileId() == 0 ? file.getFileId() : file.getLiveFileId(),
-        file.getSuspended());
+        file.getSuspended(),
+        Instant.ofEpochMilli(
+            file.getChangeTimeMillis() == 0
+                ? file.getModificationTimeMillis()
+                : file.getChangeTimeMillis()));
   }
 }

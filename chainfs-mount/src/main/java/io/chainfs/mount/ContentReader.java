@@ -2,6 +2,7 @@ package io.chainfs.mount;
 
 import io.chainfs.client.ChainFsClient;
 import io.chainfs.client.ChainFsInputStream;
+import io.chainfs.client.FileHandle;
 import io.chainfs.protocol.ChainFsException;
 import io.chainfs.protocol.Limits;
 import io.chainfs.protocol.message.ErrorCode;
@@ -16,12 +17,19 @@ import java.util.concurrent.locks.ReentrantLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
 import org.jspecify.annotations.Nullable;
 
-/** Reads an open file by its ID, across appends, renames and truncations. Thread-safe. */
+/**
+ * Reads an open file by its ID, across appends, renames, truncations and its move to the trash.
+ * Thread-safe.
+ */
 final class ContentReader {
   private static final long CHECK_INTERVAL_NANOS =
       TimeUnit.MILLISECONDS.toNanos(Limits.TRUNCATION_CHECK_INTERVAL_MILLIS);
 
   private record Check(long startNanos, CompletableFuture<?> result) {}
+
+  private interface StreamCall<T> {
+    T run(ChainFsInputStream stream) throws IOException;
+  }
 
   private final ChainFsClient client;
   private final Node node;
@@ -31,6 +39,9 @@ final class ContentReader {
 
   private final Lock positionLock = new ReentrantLock();
   private @Nullable ChainFsInputStream input;
+
+  /** Signed after the first open, so that later ones also find the file in the trash. */
+  private FileHandle handle;
 
   /** The {@link Node#contentVersion} up to which the stream has checked for truncations. */
   private volatile long checkedVersion;
@@ -45,7 +56,8 @@ final class ContentReader {
   /** A read that continues the previous one uses the stream's position, and so its read-ahead. */
   private volatile long nextOffset;
 
-  ContentReader(ChainFsClient client, Node node) {
+  ContentReader(ChainFsClient client, Node node, String path) {
+    handle = new FileHandle(node.id, path).withTrashAccess();
     this.client = client;
     this.node = node;
   }
@@ -56,21 +68,37 @@ final class ContentReader {
   }
 
   /** Requires {@link #openStream}, and must precede the first read. */
-  ReadVersions.Version getVersion() {
+  DeletionGuard.Version getVersion() {
     ChainFsInputStream stream = Objects.requireNonNull(input);
-    return new ReadVersions.Version(node.id, stream.getLength(), stream.getTruncationCount());
+    return new DeletionGuard.Version(stream.getLength(), stream.getTruncationCount());
+  }
+
+  /** Returns whether the file has a writer. Otherwise the next read has its present content. */
+  boolean hasWriter() throws IOException {
+    return callStream(
+        stream -> {
+          stream.refreshLength();
+          return stream.isWriterUnfinished();
+        });
   }
 
   /** Fills {@code target}, unless the file ends first: programs take a short read for the end. */
   void readData(long offset, ByteBuffer target) throws IOException {
+    callStream(
+        stream -> {
+          readFromStream(stream, offset, target.clear());
+          return target;
+        });
+  }
+
+  private <T> T callStream(StreamCall<T> call) throws IOException {
     while (true) {
       ChainFsInputStream stream = null;
       streamLock.readLock().lock();
       try {
         stream = input;
         if (stream != null) {
-          readFromStream(stream, offset, target.clear());
-          return;
+          return call.run(stream);
         }
       } catch (ChainFsException e) {
         // After other errors, a new stream could continue discarded bytes with a later writer's.
@@ -103,7 +131,9 @@ final class ContentReader {
         close();
         checkedVersion = node.contentVersion.get();
         checkNanos = System.nanoTime();
-        input = client.open(node.id);
+        input = client.open(handle);
+        handle = input.getHandle();
+        node.readerHandle = handle;
       }
     } finally {
       streamLock.writeLock().unlock();

@@ -34,6 +34,8 @@ final class Errnos {
             // The move leaves a directory with snapshots. After EXDEV, mv would copy and delete,
             // and lose what a writer appends meanwhile.
             case RENAME, RENAME2 -> Errno.EPERM;
+            // The directory has snapshots. rm -f takes EINVAL to mean that the name is absent.
+            case UNLINK, RMDIR -> Errno.EPERM;
             default -> Errno.EINVAL;
           };
       case LIMIT_EXCEEDED ->

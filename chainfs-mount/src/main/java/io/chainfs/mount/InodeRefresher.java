@@ -16,17 +16,31 @@ import org.jspecify.annotations.Nullable;
  * Thread-safe.
  *
  * <p>A child process calls {@code stat}, since this process must not access its own mount. It uses
- * a temporary alias in the root, which also reaches a file that another machine has renamed.
+ * a temporary alias, which also reaches a file that another machine has renamed. The alias is in a
+ * hidden directory: a lookup in the root would wait for a rename there, which waits for the file.
  */
 final class InodeRefresher {
-  /** Also ends a deadlock with an unlink that holds the root's lock and waits for the file's. */
+  /** No file has this ID. */
+  static final long DIRECTORY_ID = -2;
+
+  /** Also ends that deadlock if the kernel has evicted the hidden directory. */
   private static final long TIMEOUT_SECONDS = 5;
 
   private final MountPoint mountPoint;
+  private final String directoryName = ".chainfs-refresh-" + UUID.randomUUID();
   private final Map<String, Node> nodesByAlias = new ConcurrentHashMap<>();
 
   InodeRefresher(MountPoint mountPoint) {
     this.mountPoint = mountPoint;
+  }
+
+  boolean isHiddenDirectory(Node parent, String name) {
+    return parent.id == NodeTable.ROOT_ID && name.equals(directoryName);
+  }
+
+  /** Makes the kernel look the hidden directory up, so that refreshes need no lock of the root. */
+  void cacheDirectory() throws IOException {
+    runStat("absent").destroyForcibly();
   }
 
   @Nullable Node findNode(String alias) {
@@ -39,26 +53,31 @@ final class InodeRefresher {
    * GETATTR}. An earlier reply can void only the first, and voids all other earlier replies too.
    */
   void refreshInode(Node node) throws IOException {
-    String alias = ".chainfs-refresh-" + UUID.randomUUID();
-    Path path = mountPoint.resolveDirectory().resolve(alias);
+    String alias = UUID.randomUUID().toString();
     nodesByAlias.put(alias, node);
     try {
-      Process process =
-          new ProcessBuilder("sh", "-c", "test -f \"$0\"", path.toString())
-              .redirectOutput(ProcessBuilder.Redirect.DISCARD)
-              .redirectError(ProcessBuilder.Redirect.DISCARD)
-              .start();
-      process.onExit().completeOnTimeout(process, TIMEOUT_SECONDS, TimeUnit.SECONDS).join();
+      Process process = runStat(alias);
       boolean timedOut = process.isAlive();
       process.destroyForcibly();
       if (timedOut || process.exitValue() != 0) {
         throw new ErrnoException(
             Errno.ESTALE,
-            "the kernel's length may be outdated, and stat of %s %s"
-                .formatted(path, timedOut ? "timed out" : "failed"));
+            "the kernel's length may be outdated, and stat of %s/%s %s"
+                .formatted(directoryName, alias, timedOut ? "timed out" : "failed"));
       }
     } finally {
       nodesByAlias.remove(alias);
     }
+  }
+
+  /** Returns the process once it has exited, or after the timeout. */
+  private Process runStat(String alias) throws IOException {
+    Path path = mountPoint.resolveDirectory().resolve(directoryName).resolve(alias);
+    Process process =
+        new ProcessBuilder("sh", "-c", "test -f \"$0\"", path.toString())
+            .redirectOutput(ProcessBuilder.Redirect.DISCARD)
+            .redirectError(ProcessBuilder.Redirect.DISCARD)
+            .start();
+    return process.onExit().completeOnTimeout(process, TIMEOUT_SECONDS, TimeUnit.SECONDS).join();
   }
 }

@@ -8,11 +8,15 @@ import io.chainfs.client.ChainFsClient;
 import io.chainfs.client.ChainFsOutputStream;
 import io.chainfs.client.CreateOptions;
 import io.chainfs.client.FileStatus;
+import io.chainfs.client.LeaseControl;
+import io.chainfs.client.Precondition;
 import io.chainfs.client.error.LeaseHeldException;
 import io.chainfs.client.error.LeaseLostException;
 import io.chainfs.mount.PathResolver.PathOperation;
 import io.chainfs.mount.fuse.Errno;
 import io.chainfs.mount.fuse.ErrnoException;
+import io.chainfs.protocol.ChainFsException;
+import io.chainfs.protocol.message.ErrorCode;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.List;
@@ -42,25 +46,44 @@ final class Leases {
 
   private static final long REMOTE_POLL_NANOS = MILLISECONDS.toNanos(100);
 
+  private final ChainFsClient client;
+  private final LeaseControl control;
   private final NodeTable nodes;
   private final PathResolver resolver;
   private final UUID writerId;
   private final Set<LeasedWriter> writers = ConcurrentHashMap.newKeySet();
   private volatile boolean closing;
 
-  Leases(NodeTable nodes, PathResolver resolver, UUID writerId) {
+  Leases(ChainFsClient client, NodeTable nodes, PathResolver resolver, UUID writerId) {
+    this.client = client;
+    control = client.getLeaseControl();
     this.nodes = nodes;
     this.resolver = resolver;
     this.writerId = writerId;
   }
 
-  ChainFsOutputStream createFile(ChainFsClient client, String path, int mode) throws IOException {
+  ChainFsOutputStream createFile(ChainFsClient conditional, String path, int mode)
+      throws IOException {
     CreateOptions options = CreateOptions.DEFAULT.withCreateParents(false).withMode(mode);
-    return client.createResumable(path, options, writerId);
+    return conditional.createResumable(path, options, writerId);
   }
 
-  LeasedWriter attachWriter(Node node, ChainFsOutputStream output) throws IOException {
-    LeasedWriter writer = new LeasedWriter(node, output);
+  /** Returns whether the cluster can truncate under a lease, and close with a given time. */
+  boolean hasLeaseControl() throws IOException {
+    try {
+      client.checkFeatureLevel(LeaseControl.FEATURE_LEVEL);
+      return true;
+    } catch (ChainFsException e) {
+      if (e.getCode() == ErrorCode.UNSUPPORTED_VERSION) {
+        return false;
+      }
+      throw e;
+    }
+  }
+
+  LeasedWriter attachWriter(Node node, ChainFsOutputStream output, boolean closesWithTime)
+      throws IOException {
+    LeasedWriter writer = new LeasedWriter(node, output, control, closesWithTime);
     nodes.addReference(node);
     node.writer = writer;
     writers.add(writer);
@@ -72,15 +95,23 @@ final class Leases {
   }
 
   LeasedWriter openWriter(Node node, boolean truncate) throws IOException {
+    boolean hasControl = hasLeaseControl();
     return runWithoutWriter(
         node,
         status -> {
+          String path = status.path();
           if (truncate) {
-            return attachWriter(node, truncateAndAppend(node, status.path(), 0));
+            ChainFsOutputStream output =
+                hasControl ? truncateWithLease(node, path, 0) : truncateAndAppend(node, path, 0);
+            LeasedWriter writer = attachWriter(node, output, hasControl);
+            writer.recordModification();
+            return writer;
           }
-          LeasedWriter writer = attachWriter(node, appendToFile(node, status.path()));
-          // An open without a write modifies nothing.
-          writer.finalModificationTime = status.modificationTime();
+          LeasedWriter writer = attachWriter(node, appendToFile(node, path), hasControl);
+          if (!hasControl) {
+            // An open without a write modifies nothing.
+            writer.finalModificationTime = status.modificationTime();
+          }
           return writer;
         });
   }
@@ -91,31 +122,54 @@ final class Leases {
         node,
         status -> {
           checkNotExtended(length, status.length());
-          resolver.requireNode(node, status.path()).truncate(status.path(), length);
+          try {
+            resolver.requireNode(node, status.path()).truncate(status.path(), length);
+          } catch (ChainFsException e) {
+            // Only a lease makes several mutations one truncation.
+            if (e.getCode() != ErrorCode.LIMIT_EXCEEDED || !hasLeaseControl()) {
+              throw e;
+            }
+            truncateWithLease(node, status.path(), length).close();
+          }
           return node.contentVersion.incrementAndGet();
         });
   }
 
-  /**
-   * Shortens the writer's file. The cluster edits only closed files, so it is suspended meanwhile.
-   */
+  /** Shortens the writer's file. Below feature level 6, the file has no lease meanwhile. */
   void truncateFile(LeasedWriter writer, long length) throws IOException {
     Node node = writer.node;
     node.lock.lock();
     try {
-      writer.checkNotFailed();
-      checkNotExtended(length, writer.getLength());
-      if (length < writer.getLength()) {
-        String path = resolver.runAtPath(node, FileStatus::path);
-        try {
-          Errnos.awaitResult(writer.suspendAsync());
+      if (length >= writer.getLength()) {
+        writer.checkLeaseAsync().join();
+        writer.checkWritable();
+        checkNotExtended(length, writer.getLength());
+        return;
+      }
+      writer.checkWritable();
+      String path = hasLeaseControl() ? null : resolver.runAtPath(node, FileStatus::path);
+      Errnos.awaitResult(writer.flushAsync());
+      try {
+        if (path == null) {
+          writer.continueWith(control.truncateFile(writer.getOutput(), writerId, length));
+          node.contentVersion.incrementAndGet();
+        } else {
+          Errnos.awaitResult(writer.getOutput().suspendAsync());
           writer.continueWith(truncateAndAppend(node, path, length));
-        } catch (IOException e) {
-          throw writer.abort(e);
         }
+      } catch (IOException e) {
+        throw writer.abort(e);
       }
     } finally {
       node.lock.unlock();
+    }
+  }
+
+  /** Ends the lease of a descriptor that has changed nothing and may only hold a lock. */
+  void releaseLockHolder(Node node) {
+    LeasedWriter writer = node.writer;
+    if (writer != null && writer.possibleLockHolder && !writer.hasModifiedFile()) {
+      releaseWriter(writer);
     }
   }
 
@@ -159,12 +213,20 @@ final class Leases {
     try {
       Errnos.awaitResult(writer.closeAsync());
       Instant time = writer.finalModificationTime;
-      if (time != null) {
-        resolver.mutateAtPath(node, (conditional, path) -> conditional.setTimes(path, time, null));
+      if (time != null && !writer.closesWithTime) {
+        // The condition keeps the time of another writer's append since the close.
+        resolver.mutateAtPath(
+            node,
+            (conditional, path) ->
+                conditional
+                    .withPreconditions(new Precondition(path).withLength(writer.getLength()))
+                    .setTimes(path, time, null));
       }
     } catch (IOException e) {
+      writer.abort(e);
       LOGGER.warn("Closing fileId={} failed: {}", node.id, e.getMessage());
     } finally {
+      node.closeNanos = System.nanoTime();
       if (writer.equals(node.writer)) {
         node.writer = null;
       }
@@ -188,7 +250,11 @@ final class Leases {
     remaining.forEach(this::releaseWriter);
   }
 
-  /** Returns the status of the closed file. Recovers a lease of this mount that has no writer. */
+  /**
+   * Returns the status of the closed file. Recovers a lease of this mount that has no writer.
+   * Another writer's suspended file counts as leased, since any change would end its right to
+   * resume.
+   */
   private FileStatus endStaleLease(Node node, FileStatus status) throws IOException {
     LeasedWriter writer = node.writer;
     if (writer != null) {
@@ -210,17 +276,29 @@ final class Leases {
     return resolver.runAtPath(node, current -> current);
   }
 
+  private ChainFsOutputStream truncateWithLease(Node node, String path, long length)
+      throws IOException {
+    ChainFsOutputStream output =
+        resolver.requireNode(node, path).getLeaseControl().truncateFile(path, writerId, length);
+    node.contentVersion.incrementAndGet();
+    return output;
+  }
+
+  /** Below feature level 6, another writer can take the lease between these two mutations. */
   private ChainFsOutputStream truncateAndAppend(Node node, String path, long length)
       throws IOException {
     resolver.requireNode(node, path).truncate(path, length);
     node.contentVersion.incrementAndGet();
-    ChainFsOutputStream output = appendToFile(node, path);
-    if (output.getLength() != length) {
+    try {
+      ChainFsOutputStream output = appendToFile(node, path);
+      if (output.getLength() == length) {
+        return output;
+      }
       output.close();
-      throw new ErrnoException(
-          Errno.EBUSY, "another writer changed " + path + " after its truncation");
+    } catch (LeaseHeldException e) {
+      // EBUSY would say that nothing has changed.
     }
-    return output;
+    throw new ErrnoException(Errno.EIO, "another writer opened " + path + " after its truncation");
   }
 
   private ChainFsOutputStream appendToFile(Node node, String path) throws IOException {

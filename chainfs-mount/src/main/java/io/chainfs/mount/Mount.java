@@ -8,6 +8,7 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
@@ -20,18 +21,31 @@ public final class Mount implements Closeable {
   /** Preconditions need this level. */
   private static final int MIN_FEATURE_LEVEL = 5;
 
-  private static final long WRITE_BACK_INTERVAL_SECONDS = 1;
+  /** Bounds what a kill loses after {@code sync} or {@code syncfs}, which never reach the mount. */
+  private static final long WRITE_BACK_INTERVAL_MILLIS = 100;
+
+  private static final long EVICTION_INTERVAL_MILLIS = 100;
   private static final long CLOSE_TIMEOUT_SECONDS = 60;
 
   private final FuseConnection connection;
   private final Leases leases;
-  private final ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor();
+
+  /** Has a thread for each periodic task, since an eviction can block. */
+  private final ScheduledExecutorService timer = Executors.newScheduledThreadPool(3);
+
+  private final Executor executor =
+      Executors.newCachedThreadPool(
+          task -> {
+            Thread thread = new Thread(task, "mount-background");
+            thread.setDaemon(true);
+            return thread;
+          });
 
   /**
    * Mounts the directory {@code path}.
    *
    * @param allowOther gives all local users the access of {@code client}
-   * @param allowPageCache lets the kernel cache pages, which are stale once their file changes
+   * @param allowPageCache lets the kernel cache pages of files without a writer
    */
   public Mount(
       ChainFsClient client,
@@ -49,18 +63,25 @@ public final class Mount implements Closeable {
     MountPoint mountPoint = MountPoint.acquire(localDirectory);
     NodeTable nodes = new NodeTable(root.path(), PathResolver.convertStatus(root));
     PathResolver resolver = new PathResolver(client, nodes);
-    leases = new Leases(nodes, resolver, mountPoint.getIdentity());
+    leases = new Leases(client, nodes, resolver, mountPoint.getIdentity());
     connection = new FuseConnection(mountPoint, readOnly, allowOther);
     InodeRefresher refresher = new InodeRefresher(mountPoint);
+    DeletionGuard guard = new DeletionGuard();
     KernelCache kernelCache =
-        new KernelCache(connection, nodes, resolver, refresher, allowPageCache);
-    connection.startWorkers(
-        new RequestDispatcher(connection, client, nodes, resolver, leases, kernelCache));
-    timer.scheduleWithFixedDelay(
-        leases::writeBack,
-        WRITE_BACK_INTERVAL_SECONDS,
-        WRITE_BACK_INTERVAL_SECONDS,
-        TimeUnit.SECONDS);
+        new KernelCache(connection, nodes, resolver, refresher, guard, executor, allowPageCache);
+    OpenFiles files = new OpenFiles(client, nodes, resolver, leases);
+    NamespaceOperations namespace = new NamespaceOperations(client, nodes, resolver, leases, guard);
+    connection.startWorkers(new RequestDispatcher(connection, namespace, files, kernelCache));
+    scheduleTask(leases::writeBack, WRITE_BACK_INTERVAL_MILLIS);
+    scheduleTask(kernelCache::evictFiles, EVICTION_INTERVAL_MILLIS);
+    scheduleTask(
+        new LengthFollower(files, kernelCache, executor)::pollFiles,
+        LengthFollower.INTERVAL_MILLIS);
+    refresher.cacheDirectory();
+  }
+
+  private void scheduleTask(Runnable task, long intervalMillis) {
+    timer.scheduleWithFixedDelay(task, intervalMillis, intervalMillis, TimeUnit.MILLISECONDS);
   }
 
   /** Returns once the file system is unmounted and no program uses it. */
@@ -73,7 +94,7 @@ public final class Mount implements Closeable {
   public void close() throws IOException {
     try {
       Errnos.awaitResult(
-          CompletableFuture.runAsync(leases::releaseAllWriters, timer)
+          CompletableFuture.runAsync(leases::releaseAllWriters, executor)
               .orTimeout(CLOSE_TIMEOUT_SECONDS, TimeUnit.SECONDS));
     } finally {
       timer.shutdown();

@@ -8,9 +8,10 @@ import io.chainfs.mount.fuse.AttributeChange;
 import io.chainfs.mount.fuse.Attributes;
 import io.chainfs.mount.fuse.Errno;
 import io.chainfs.mount.fuse.ErrnoException;
-import io.chainfs.protocol.ChainFsException;
-import io.chainfs.protocol.message.ErrorCode;
+import io.chainfs.mount.fuse.Opcode;
 import java.io.IOException;
+import java.util.EnumSet;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** The changes of names and attributes. Thread-safe. */
@@ -19,96 +20,54 @@ record NamespaceOperations(
     NodeTable nodes,
     PathResolver resolver,
     Leases leases,
-    RefusedRenames refusedRenames,
-    CopyDetector copies,
-    ReadVersions readVersions) {
+    DeletionGuard guard) {
+  /** A rename on a local file system fails with these too, and programs then clean up or merge. */
+  private static final Set<Errno> ORDINARY_ERRNOS =
+      EnumSet.of(Errno.ENOENT, Errno.EEXIST, Errno.ENOTEMPTY);
+
   Attributes createDirectory(Node parent, String name, int mode) throws IOException {
     resolver.mutateAtPath(
         parent,
         (conditional, path) -> conditional.createDirectory(NodeTable.joinPath(path, name), mode));
-    return resolver.lookUpEntry(parent, name);
+    return resolver.lookUpEntry(parent, name).attributes();
   }
 
-  /** Must precede a creation or an open for writing, which may start the copy of a move. */
-  void recordWrite(int threadId, boolean directory) throws IOException {
-    Node source = copies.findSource(threadId, directory);
-    try {
-      if (source != null && !refusedRenames.coversPath(threadId, nodes.getPath(source))) {
-        refusedRenames.recordRefusal(threadId, resolver.runAtPath(source, status -> status));
-      }
-    } catch (ErrnoException e) {
-      // The source has left the path that the thread would delete.
-    }
-    copies.clearFailure(threadId);
-  }
-
-  /** Must precede the open of a file, which may be the source of a copy. */
-  void recordOpen(int threadId, Node node) throws IOException {
-    if (refusedRenames.hasRefusal(threadId)
-        && refusedRenames.coversPath(threadId, nodes.getPath(node))) {
-      refusedRenames.recordOpen(threadId, resolver.runAtPath(node, status -> status));
-    }
-  }
-
-  /**
-   * Deleting an open file fences its writer, except after a {@linkplain RefusedRenames refusal}. A
-   * file that the thread has read goes to the trash if it may have bytes that the thread lacks.
-   */
-  void deleteEntry(int threadId, Node parent, String name, boolean directory) throws IOException {
-    copies.clearFailure(threadId);
-    Node.Location location = new Node.Location(parent, name);
-    ReadVersions.Version version = directory ? null : readVersions.findVersion(threadId, location);
-    if (version != null) {
-      awaitClosingWriter(version.fileId());
-    }
+  /** An empty directory has nothing that the trash could keep. */
+  void deleteDirectory(Node parent, String name) throws IOException {
     resolver.mutateAtPath(
         parent,
         (conditional, parentPath) -> {
           String path = NodeTable.joinPath(parentPath, name);
-          Precondition copied = directory ? null : refusedRenames.takeCondition(threadId, path);
-          ChainFsClient typed =
-              conditional.withPreconditions(new Precondition(path).withDirectory(directory));
-          if (copied != null) {
-            if (!deleteUnchangedFile(conditional, copied)) {
-              // After ESTALE, the kernel would repeat the call.
-              throw refusedRenames.refuseDeletion(threadId, path);
-            }
-          } else if (version == null) {
-            typed.delete(path);
-          } else if (!deleteUnchangedFile(conditional, version.createPrecondition(path))) {
-            typed.getTrash().delete(path, /* recursive= */ false);
-          }
-          refusedRenames.endRename(threadId, path);
+          conditional.withPreconditions(new Precondition(path).withDirectory(true)).delete(path);
         });
-    readVersions.removeVersion(threadId, location);
   }
 
-  /** A lease ends only after its program's {@code close} has returned. */
-  private void awaitClosingWriter(long fileId) {
-    Node node = nodes.findNode(fileId);
-    LeasedWriter writer = node == null ? null : node.writer;
-    if (writer != null && writer.released.isDone()) {
-      writer.finished.exceptionally(error -> null).join();
+  /**
+   * Moves a file to the trash, which fences its writer. No request tells a deletion from the end of
+   * a move by copying, and the file may have gained bytes since that copy.
+   */
+  void deleteFile(Node parent, String name) throws IOException {
+    Node.Location location = new Node.Location(parent, name);
+    if (hasTrash()) {
+      trashFile(location);
+      return;
     }
-  }
-
-  /** Returns false if the file has a writer, or does not meet {@code unchanged}. */
-  private static boolean deleteUnchangedFile(ChainFsClient conditional, Precondition unchanged)
-      throws IOException {
+    Node node = acquireNode(location);
     try {
-      conditional.withPreconditions(unchanged).delete(unchanged.path());
-      return true;
-    } catch (ChainFsException e) {
-      if (e.getCode() == ErrorCode.LEASE_HELD || e.getCode() == ErrorCode.PRECONDITION_FAILED) {
-        return false;
-      }
-      throw e;
+      leases.runWithoutWriter(
+          node,
+          closed -> {
+            trashFile(location, checkPermanentDeletion(location, closed));
+            return closed;
+          });
+    } finally {
+      nodes.removeReferences(node.id, 1);
     }
   }
 
-  void renameEntry(int threadId, Node.Location source, Node.Location destination, boolean overwrite)
+  /** Moves an entry that it replaces to the trash. */
+  void renameEntry(Node.Location source, Node.Location destination, boolean overwrite)
       throws IOException {
-    copies.clearFailure(threadId);
     Node node = acquireNode(source);
     // A writer that is ending may be about to use the old path.
     node.lock.lock();
@@ -116,26 +75,56 @@ record NamespaceOperations(
       String path = NodeTable.joinPath(nodes.getPath(destination.parent()), destination.name());
       FileStatus replaced = overwrite ? resolver.findStatus(path, LengthMode.SEALED) : null;
       Node replacedNode =
-          replaced != null && replaced.open() ? nodes.findNode(replaced.fileId()) : null;
-      if (replacedNode == null) {
+          replaced == null || replaced.directory() ? null : nodes.findNode(replaced.fileId());
+      boolean permanent = replacedNode != null && !hasTrash();
+      if (replaced == null || replacedNode == null || !(replaced.open() || permanent)) {
         resolver.renameNode(node, source, destination, overwrite);
-      } else {
-        leases.runWithoutWriter(
-            replacedNode,
-            closed -> {
-              resolver.renameNode(node, source, destination, overwrite);
-              return closed;
-            });
+        return;
       }
-    } catch (ChainFsException e) {
-      if (e.getCode() == ErrorCode.INVALID_ARGUMENT) {
-        refusedRenames.recordRefusal(threadId, resolver.runAtPath(node, status -> status));
+      // logrotate replaces its state file while it has that file locked.
+      leases.releaseLockHolder(replacedNode);
+      leases.runWithoutWriter(
+          replacedNode,
+          closed -> {
+            Precondition[] conditions =
+                permanent
+                    ? new Precondition[] {checkPermanentDeletion(destination, closed)}
+                    : new Precondition[0];
+            resolver.renameNode(node, source, destination, overwrite, conditions);
+            return closed;
+          });
+    } catch (IOException e) {
+      if (!ORDINARY_ERRNOS.contains(Errnos.convertError(Opcode.RENAME, e))) {
+        guard.recordFailedMove(node.id);
       }
       throw e;
     } finally {
       node.lock.unlock();
       nodes.removeReferences(node.id, 1);
     }
+  }
+
+  private boolean hasTrash() throws IOException {
+    return client.getTrash().getRetentionMinutes() > 0;
+  }
+
+  private Precondition checkPermanentDeletion(Node.Location location, FileStatus closed)
+      throws ErrnoException {
+    return guard.checkDeletion(NodeTable.listPathIds(closed.fileId(), location), closed);
+  }
+
+  /** The leader deletes permanently if its trash is disabled. */
+  private void trashFile(Node.Location location, Precondition... conditions) throws IOException {
+    resolver.mutateAtPath(
+        location.parent(),
+        (conditional, parentPath) -> {
+          String path = NodeTable.joinPath(parentPath, location.name());
+          conditional
+              .withPreconditions(new Precondition(path).withDirectory(false))
+              .withPreconditions(conditions)
+              .getTrash()
+              .delete(path, /* recursive= */ false);
+        });
   }
 
   /**
@@ -183,12 +172,13 @@ record NamespaceOperations(
 
   /** Returns the node of an entry with an added reference. Needs no storage node. */
   private Node acquireNode(Node.Location location) throws IOException {
+    long startNanos = System.nanoTime();
     FileStatus status =
         resolver.runAtPath(
             location.parent(),
             directory ->
                 client.getStatus(
                     NodeTable.joinPath(directory.path(), location.name()), LengthMode.SEALED));
-    return nodes.registerEntry(location, PathResolver.convertStatus(status));
+    return nodes.registerEntry(location, PathResolver.convertStatus(status), startNanos);
   }
 }

@@ -1,7 +1,9 @@
 package io.chainfs.mount;
 
+import io.chainfs.client.FileHandle;
 import io.chainfs.mount.fuse.Attributes;
 import java.time.Instant;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.ReentrantLock;
 import org.jspecify.annotations.Nullable;
@@ -20,12 +22,23 @@ final class Node {
   final AtomicLong contentVersion = new AtomicLong();
 
   final KernelLength kernelLength;
+  final CachedPages cachedPages = new CachedPages();
+  final WriteErrors writeErrors = new WriteErrors();
+
+  /** The count of the file's handles. */
+  final AtomicInteger openCount = new AtomicInteger();
 
   /** Null for the root. */
   volatile @Nullable Location location;
 
-  /** The parent of a directory's dentry in the kernel, or null if that is unknown. */
-  volatile @Nullable Node kernelParent;
+  /** When {@link #location} was last known to be right. Guarded by {@link NodeTable}. */
+  long locationNanos;
+
+  /** When a writer of this mount last ended. */
+  volatile long closeNanos;
+
+  /** The signed handle of a reader, which also reaches the file in the trash. */
+  volatile @Nullable FileHandle readerHandle;
 
   /** The most recent attributes in the cluster, for a file that has lost its path. */
   volatile Attributes attributes;
@@ -46,6 +59,8 @@ final class Node {
     this.id = id;
     this.attributes = attributes;
     kernelLength = new KernelLength(attributes.length(), System.nanoTime());
+    closeNanos = System.nanoTime() - Long.MAX_VALUE / 2;
+    locationNanos = closeNanos;
   }
 
   /** Returns whether only the file's open blocks can tell if its writer has flushed. */
@@ -69,13 +84,12 @@ final class Node {
     }
     seenLength = newVersion || grown ? stored.length() : seenLength;
     seenModificationTime = stored.modificationTime();
-    return growthTime.isAfter(seenModificationTime)
-        ? stored.withModificationTime(growthTime)
-        : stored;
+    return stored.addModification(growthTime);
   }
 
   void updateAttributes(Attributes current) {
-    if (!current.modificationTime().equals(attributes.modificationTime())) {
+    if (!current.modificationTime().equals(attributes.modificationTime())
+        || current.truncationCount() != attributes.truncationCount()) {
       contentVersion.incrementAndGet();
     }
     attributes = current;

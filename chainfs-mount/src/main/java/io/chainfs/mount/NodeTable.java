@@ -4,8 +4,10 @@ import io.chainfs.mount.fuse.Attributes;
 import io.chainfs.mount.fuse.Errno;
 import io.chainfs.mount.fuse.ErrnoException;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
-import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -17,8 +19,10 @@ final class NodeTable {
   /** Above the cluster's limit. Renames on other machines can make the locations cyclic. */
   private static final int MAX_DEPTH = 1024;
 
+  private static final int MAX_EVICTION_COUNT = 16_384;
+
   private final String rootPath;
-  private final Map<Long, Node> nodesById = new HashMap<>();
+  private final Map<Long, Node> nodesById = new LinkedHashMap<>(16, 0.75f, /* accessOrder= */ true);
 
   NodeTable(String rootPath, Attributes rootAttributes) {
     this.rootPath = rootPath;
@@ -43,16 +47,38 @@ final class NodeTable {
     return node;
   }
 
-  /** Adds a reference to the node of an entry. */
-  synchronized Node registerEntry(Node.Location location, Attributes attributes) {
+  /**
+   * Adds a reference to the node of an entry.
+   *
+   * @param startNanos a time before the entry was read. A rename since then keeps its location.
+   */
+  synchronized Node registerEntry(Node.Location location, Attributes attributes, long startNanos) {
     Node node = nodesById.computeIfAbsent(attributes.inodeNumber(), id -> new Node(id, attributes));
-    if (node.location == null) {
-      node.kernelParent = location.parent();
-    }
-    node.location = location;
+    setLocation(node, location, startNanos);
     node.updateAttributes(attributes);
     node.referenceCount++;
     return node;
+  }
+
+  /** Has no effect if the node's location is from after {@code timeNanos}. */
+  synchronized void setLocation(Node node, Node.Location location, long timeNanos) {
+    if (timeNanos - node.locationNanos >= 0) {
+      node.location = location;
+      node.locationNanos = timeNanos;
+    }
+  }
+
+  /**
+   * Returns the least recently used files beyond {@code maxNodeCount}, and marks them as used.
+   * Omits open files and directories, because dropping an entry in use would fail {@code getcwd}.
+   */
+  synchronized List<Node> listExcessFiles(int maxNodeCount) {
+    int excessCount = Math.max(0, Math.min(MAX_EVICTION_COUNT, nodesById.size() - maxNodeCount));
+    List<Node> oldest = nodesById.values().stream().limit(excessCount).toList();
+    oldest.forEach(node -> nodesById.put(node.id, node));
+    return oldest.stream()
+        .filter(node -> !node.attributes.directory() && node.openCount.get() == 0)
+        .toList();
   }
 
   synchronized void addReference(Node node) {
@@ -63,10 +89,21 @@ final class NodeTable {
     Node node = nodesById.get(id);
     if (node != null) {
       node.referenceCount -= count;
-      if (node.referenceCount <= 0) {
+      if (node.referenceCount <= 0 && !node.writeErrors.hasUnreportedError()) {
         nodesById.remove(id);
       }
     }
+  }
+
+  /** Returns {@code fileId}, and then the IDs of the directories above {@code location}. */
+  static List<Long> listPathIds(long fileId, Node.@Nullable Location location) {
+    List<Long> ids = new ArrayList<>(List.of(fileId));
+    for (Node.Location current = location;
+        current != null && ids.size() <= MAX_DEPTH;
+        current = current.parent().location) {
+      ids.add(current.parent().id);
+    }
+    return ids;
   }
 
   String getPath(Node node) throws ErrnoException {

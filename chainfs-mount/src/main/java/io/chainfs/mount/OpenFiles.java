@@ -8,6 +8,7 @@ import io.chainfs.mount.fuse.Errno;
 import io.chainfs.mount.fuse.ErrnoException;
 import java.io.IOException;
 import java.time.Instant;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
@@ -16,12 +17,20 @@ import org.jspecify.annotations.Nullable;
 /** The open files and directories, by the handle IDs that the kernel has. Thread-safe. */
 final class OpenFiles {
   /** What all duplicates of a descriptor share. {@code writer} is null for {@code O_RDONLY}. */
-  record OpenFile(long handleId, Node node, ContentReader reader, @Nullable LeasedWriter writer) {}
+  record OpenFile(
+      long handleId,
+      Node node,
+      boolean readable,
+      ContentReader reader,
+      @Nullable LeasedWriter writer,
+      WriteErrors.Cursor errors) {}
 
   private static final int O_ACCMODE = 03;
   private static final int O_RDONLY = 0;
+  private static final int O_WRONLY = 1;
   private static final int O_EXCL = 0200;
   private static final int O_TRUNC = 01000;
+  private static final int O_APPEND = 02000;
 
   private final ChainFsClient client;
   private final NodeTable nodes;
@@ -39,20 +48,30 @@ final class OpenFiles {
   }
 
   OpenFile openFile(Node node, int flags) throws IOException {
-    ContentReader reader = new ContentReader(client, node);
+    ContentReader reader = new ContentReader(client, node, nodes.getPath(node));
     boolean truncate = (flags & O_TRUNC) != 0;
-    if ((flags & O_ACCMODE) != O_RDONLY) {
-      return addFile(node, reader, leases.openWriter(node, truncate));
+    // A refused open must not truncate, and only a stream from before a deletion reaches the trash.
+    if ((flags & O_ACCMODE) != O_WRONLY) {
+      reader.openStream();
     }
-    if (truncate) {
-      leases.truncateFile(node, 0);
+    try {
+      if ((flags & O_ACCMODE) != O_RDONLY) {
+        return addFile(node, flags, reader, leases.openWriter(node, truncate));
+      }
+      if (truncate) {
+        leases.truncateFile(node, 0);
+      }
+      return addFile(node, flags, reader, null);
+    } catch (IOException e) {
+      reader.close();
+      throw e;
     }
-    reader.openStream();
-    return addFile(node, reader, null);
   }
 
   /** Also adds the kernel's reference to the new node. */
   OpenFile createFile(Node parent, String name, int flags, int mode) throws IOException {
+    long startNanos = System.nanoTime();
+    boolean closesWithTime = leases.hasLeaseControl();
     ChainFsOutputStream output;
     try {
       output =
@@ -70,13 +89,30 @@ final class OpenFiles {
     if (readOnly) {
       output.close();
     }
-    Instant now = Instant.now();
+    Instant time = Instant.now();
     Node node =
         nodes.registerEntry(
             new Node.Location(parent, name),
-            new Attributes(output.getFileId(), false, 0, mode, false, now, now));
-    return addFile(
-        node, new ContentReader(client, node), readOnly ? null : leases.attachWriter(node, output));
+            new Attributes(output.getFileId(), false, 0, 0, mode, false, time, time, time),
+            startNanos);
+    LeasedWriter writer = readOnly ? null : leases.attachWriter(node, output, closesWithTime);
+    ContentReader reader = new ContentReader(client, node, nodes.getPath(node));
+    if ((flags & O_ACCMODE) != O_WRONLY) {
+      try {
+        reader.openStream();
+      } catch (IOException e) {
+        // The file exists, so the open must succeed. The first read tries again.
+      }
+    }
+    return addFile(node, flags, reader, writer);
+  }
+
+  List<Node> listReadNodes() {
+    return files.values().stream()
+        .filter(OpenFile::readable)
+        .map(OpenFile::node)
+        .distinct()
+        .toList();
   }
 
   OpenFile getFile(long handleId) throws ErrnoException {
@@ -91,6 +127,7 @@ final class OpenFiles {
         leases.releaseWriter(writer);
       }
       file.reader().close();
+      file.node().openCount.decrementAndGet();
     }
   }
 
@@ -108,8 +145,20 @@ final class OpenFiles {
     directories.remove(handleId);
   }
 
-  private OpenFile addFile(Node node, ContentReader reader, @Nullable LeasedWriter writer) {
-    OpenFile file = new OpenFile(lastHandleId.incrementAndGet(), node, reader, writer);
+  private OpenFile addFile(
+      Node node, int flags, ContentReader reader, @Nullable LeasedWriter writer) {
+    if (writer != null) {
+      writer.possibleLockHolder = (flags & (O_APPEND | O_TRUNC)) == 0;
+    }
+    OpenFile file =
+        new OpenFile(
+            lastHandleId.incrementAndGet(),
+            node,
+            (flags & O_ACCMODE) != O_WRONLY,
+            reader,
+            writer,
+            node.writeErrors.createCursor());
+    node.openCount.incrementAndGet();
     files.put(file.handleId(), file);
     return file;
   }

@@ -1,17 +1,22 @@
 package io.chainfs.mount;
 
+import static java.util.concurrent.TimeUnit.SECONDS;
+
 import io.chainfs.client.ChainFsClient;
 import io.chainfs.client.ChainFsInputStream;
+import io.chainfs.client.FileHandle;
 import io.chainfs.client.FileStatus;
 import io.chainfs.client.LengthMode;
 import io.chainfs.client.Precondition;
 import io.chainfs.client.error.PathNotFoundException;
+import io.chainfs.client.error.PermissionDeniedException;
 import io.chainfs.mount.fuse.Attributes;
 import io.chainfs.mount.fuse.Errno;
 import io.chainfs.mount.fuse.ErrnoException;
 import io.chainfs.protocol.ChainFsException;
 import io.chainfs.protocol.message.ErrorCode;
 import java.io.IOException;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -42,9 +47,19 @@ final class PathResolver {
     void run(ChainFsClient conditionalClient, String path) throws IOException;
   }
 
+  /**
+   * The result of a lookup.
+   *
+   * @param formerLocation set for a directory that another machine has moved to a new parent
+   */
+  record Entry(Attributes attributes, Node.@Nullable Location formerLocation) {}
+
   private interface Attempt<T> {
     T run(List<String> paths) throws IOException;
   }
+
+  /** How long attributes wait for a close, which needs three storage nodes. */
+  private static final long CLOSE_TIMEOUT_SECONDS = 1;
 
   private final ChainFsClient client;
   private final NodeTable nodes;
@@ -60,9 +75,11 @@ final class PathResolver {
         status.fileId(),
         status.directory(),
         status.length(),
+        status.truncationCount(),
         status.mode(),
         /* deleted= */ false,
         status.modificationTime(),
+        status.changeTime(),
         status.accessTime());
   }
 
@@ -91,10 +108,11 @@ final class PathResolver {
     return client.withPreconditions(createPrecondition(node, path));
   }
 
-  /** Returns the entry's attributes and adds a reference to its node. */
-  Attributes lookUpEntry(Node parent, String name) throws IOException {
+  /** Adds a reference to the entry's node. */
+  Entry lookUpEntry(Node parent, String name) throws IOException {
     Node.Location location = new Node.Location(parent, name);
     while (true) {
+      long startNanos = System.nanoTime();
       String parentPath = nodes.getPath(parent);
       FileStatus status = findStatus(NodeTable.joinPath(parentPath, name), LengthMode.FLUSHED);
       Node known = status == null ? null : nodes.findNode(status.fileId());
@@ -106,14 +124,41 @@ final class PathResolver {
           throw new ErrnoException(Errno.ENOENT, "no such entry");
         }
         Attributes stored = convertStatus(client.resolveLength(status));
-        LeasedWriter writer = nodes.registerEntry(location, stored).writer;
-        return writer == null ? stored : writer.addLocalChanges(stored, status.open());
+        Node.Location previous = known == null ? null : known.location;
+        Node node = nodes.registerEntry(location, stored, startNanos);
+        boolean moved =
+            status.directory()
+                && previous != null
+                && previous.parent().id != parent.id
+                && location.equals(node.location);
+        LeasedWriter writer = node.writer;
+        return new Entry(
+            writer == null ? stored : writer.addLocalChanges(stored, status.open()),
+            moved ? previous : null);
       }
     }
   }
 
   /** Returns attributes that cover every earlier flush, and every earlier write of this mount. */
   Attributes readAttributes(Node node) throws IOException {
+    long startNanos = System.nanoTime();
+    Attributes attributes = readAttributesOnce(node);
+    // The lease ends after close has returned, and that sets the change time.
+    LeasedWriter writer = node.writer;
+    if (writer != null && writer.released.isDone()) {
+      writer.finished.copy().completeOnTimeout(null, CLOSE_TIMEOUT_SECONDS, SECONDS).join();
+    }
+    return node.closeNanos - startNanos > 0 ? readAttributesOnce(node) : attributes;
+  }
+
+  /** Returns whether {@code location} has an entry for which the kernel has a node. */
+  boolean hasKnownEntry(Node.Location location) throws IOException {
+    String path = NodeTable.joinPath(nodes.getPath(location.parent()), location.name());
+    FileStatus status = findStatus(path, LengthMode.SEALED);
+    return status != null && nodes.findNode(status.fileId()) != null;
+  }
+
+  private Attributes readAttributesOnce(Node node) throws IOException {
     // Read first: a writer that ends during the call may not have restored its time yet.
     LeasedWriter writer = node.writer;
     FileStatus status;
@@ -138,8 +183,17 @@ final class PathResolver {
     return node.addGrowthTime(stored, status.open(), flushed);
   }
 
-  /** Renames the entry at {@code source}, which was {@code node}. The caller holds its lock. */
-  void renameNode(Node node, Node.Location source, Node.Location destination, boolean overwrite)
+  /**
+   * Renames the entry at {@code source}, which was {@code node}. The caller holds its lock.
+   *
+   * @param overwrite moves an entry at {@code destination} to the trash
+   */
+  void renameNode(
+      Node node,
+      Node.Location source,
+      Node.Location destination,
+      boolean overwrite,
+      Precondition... conditions)
       throws IOException {
     repeatAfterRenames(
         List.of(source.parent(), destination.parent()),
@@ -147,14 +201,18 @@ final class PathResolver {
           CompletableFuture<Void> completion = new CompletableFuture<>();
           pendingRenames.put(node, completion);
           try {
-            requireNode(source.parent(), paths.get(0))
-                .withPreconditions(createPrecondition(destination.parent(), paths.get(1)))
-                .rename(
-                    NodeTable.joinPath(paths.get(0), source.name()),
-                    NodeTable.joinPath(paths.get(1), destination.name()),
-                    overwrite);
-            node.location = destination;
-            node.kernelParent = destination.parent();
+            ChainFsClient conditional =
+                requireNode(source.parent(), paths.get(0))
+                    .withPreconditions(createPrecondition(destination.parent(), paths.get(1)))
+                    .withPreconditions(conditions);
+            String sourcePath = NodeTable.joinPath(paths.get(0), source.name());
+            String destinationPath = NodeTable.joinPath(paths.get(1), destination.name());
+            if (overwrite) {
+              conditional.getTrash().rename(sourcePath, destinationPath);
+            } else {
+              conditional.rename(sourcePath, destinationPath);
+            }
+            nodes.setLocation(node, destination, System.nanoTime());
             return destination;
           } finally {
             pendingRenames.remove(node);
@@ -232,34 +290,47 @@ final class PathResolver {
   /** For a file that was deleted, or renamed by another machine. */
   private Attributes readAttributesById(Node node, @Nullable LeasedWriter writer)
       throws IOException {
-    Attributes last = node.attributes;
-    Attributes stored;
-    boolean open = false;
-    try (ChainFsInputStream input = client.open(node.id)) {
-      open = input.isFileOpen();
-      stored =
-          new Attributes(
-              node.id,
-              /* directory= */ false,
-              input.getLength(),
-              last.mode(),
-              /* deleted= */ false,
-              input.getModificationTime(),
-              last.accessTime());
-    } catch (PathNotFoundException e) {
-      stored =
-          new Attributes(
-              node.id,
-              /* directory= */ false,
-              last.length(),
-              last.mode(),
-              /* deleted= */ true,
-              last.modificationTime(),
-              last.accessTime());
+    FileHandle readerHandle = node.readerHandle;
+    ChainFsInputStream live = null;
+    boolean deleted = false;
+    try {
+      live = findStream(new FileHandle(node.id, nodes.getPath(node)));
+      deleted = live == null;
+    } catch (PermissionDeniedException e) {
+      // An open descriptor outlasts a move to a directory that the user cannot list.
+      if (readerHandle == null && writer == null) {
+        throw e;
+      }
     }
+    Attributes last = node.attributes;
+    // Without a stream, a live writer alone knows the length.
+    long length = writer == null || writer.hasFailed() ? last.length() : writer.getLength();
+    long truncationCount = last.truncationCount();
+    Instant time = last.modificationTime();
+    boolean open = false;
+    try (ChainFsInputStream input =
+        live == null && readerHandle != null ? findStream(readerHandle) : live) {
+      if (input != null) {
+        length = input.getLength();
+        truncationCount = input.getTruncationCount();
+        time = input.getModificationTime();
+        open = input.isFileOpen();
+      }
+    }
+    Attributes stored =
+        last.withContent(length, truncationCount, deleted, time, last.changeTime())
+            .addModification(time);
     node.updateAttributes(stored);
     return writer == null
         ? node.addGrowthTime(stored, open, /* flushed= */ true)
         : writer.addLocalChanges(stored, /* leased= */ true);
+  }
+
+  private @Nullable ChainFsInputStream findStream(FileHandle handle) throws IOException {
+    try {
+      return client.open(handle);
+    } catch (PathNotFoundException e) {
+      return null;
+    }
   }
 }

@@ -10,7 +10,6 @@ import io.chainfs.mount.fuse.Errno;
 import io.chainfs.mount.fuse.ErrnoException;
 import io.chainfs.mount.fuse.FuseConnection;
 import io.chainfs.mount.fuse.FuseConnection.Worker;
-import io.chainfs.mount.fuse.Opcode;
 import io.chainfs.mount.fuse.Replies;
 import io.chainfs.mount.fuse.Request;
 import io.chainfs.protocol.message.ClusterSummary;
@@ -18,6 +17,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.EnumSet;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -32,22 +32,12 @@ final class RequestDispatcher implements FuseConnection.Handler {
   private static final Set<Errno> LOGGED_ERRNOS =
       EnumSet.of(Errno.EIO, Errno.ESTALE, Errno.EBUSY, Errno.EOPNOTSUPP, Errno.EINVAL);
 
-  /** A rename on a local file system fails with these too, and programs then clean up or merge. */
-  private static final Set<Errno> ORDINARY_ERRNOS =
-      EnumSet.of(Errno.ENOENT, Errno.EEXIST, Errno.ENOTEMPTY);
-
-  private static final Set<Opcode> RENAME_OPCODES =
-      EnumSet.of(Opcode.LOOKUP, Opcode.RENAME, Opcode.RENAME2);
-
-  private static final int O_ACCMODE = 03;
-  private static final int O_RDONLY = 0;
   private static final int O_TRUNC = 01000;
   private static final int O_APPEND = 02000;
 
   /** {@code O_SYNC} includes this bit. */
   private static final int O_DSYNC = 010000;
 
-  private static final int X_OK = 1;
   private static final int RENAME_NOREPLACE = 1;
   private static final int FUSE_GETATTR_FH = 1;
 
@@ -63,24 +53,20 @@ final class RequestDispatcher implements FuseConnection.Handler {
   private final NamespaceOperations namespace;
   private final OpenFiles files;
   private final KernelCache kernelCache;
-  private final CopyDetector copies = new CopyDetector();
-  private final ReadVersions readVersions = new ReadVersions();
+  private final AccessChecks accessChecks;
 
   RequestDispatcher(
       FuseConnection connection,
-      ChainFsClient client,
-      NodeTable nodes,
-      PathResolver resolver,
-      Leases leases,
+      NamespaceOperations namespace,
+      OpenFiles files,
       KernelCache kernelCache) {
     this.connection = connection;
-    this.client = client;
-    this.nodes = nodes;
-    namespace =
-        new NamespaceOperations(
-            client, nodes, resolver, leases, new RefusedRenames(), copies, readVersions);
-    files = new OpenFiles(client, nodes, resolver, leases);
+    this.namespace = namespace;
+    this.files = files;
     this.kernelCache = kernelCache;
+    client = namespace.client();
+    nodes = namespace.nodes();
+    accessChecks = new AccessChecks(client, namespace.resolver());
   }
 
   @Override
@@ -101,23 +87,12 @@ final class RequestDispatcher implements FuseConnection.Handler {
       case WRITE -> writeData(request, worker);
       // Every close sends FLUSH. That of a reader must not wait for the file's writer.
       case FLUSH -> replyWhenDurable(request, getFile(request).writer(), Replies.encodeEmpty());
-      case FSYNC -> {
-        OpenFile file = getFile(request);
-        LeasedWriter writer = file.writer() != null ? file.writer() : file.node().writer;
-        replyWhenDurable(request, writer, Replies.encodeEmpty());
-      }
+      case FSYNC -> syncFile(request);
       case READ -> readData(request, worker);
       case RELEASE -> {
         connection.sendReply(request, Replies.encodeEmpty());
         worker.prepareToBlock();
         files.releaseFile(body.getLong(0));
-      }
-      case OPENDIR -> {
-        Node node = nodes.getNode(request.nodeId());
-        copies.recordRequest(request.threadId(), node);
-        copies.recordRead(request.threadId(), node);
-        connection.sendReply(
-            request, Replies.encodeOpen(files.openDirectory(node), /* writable= */ false));
       }
       case RELEASEDIR -> {
         files.releaseDirectory(body.getLong(0));
@@ -145,16 +120,8 @@ final class RequestDispatcher implements FuseConnection.Handler {
 
   private ByteBuffer runNodeOperation(Request request, Node node) throws IOException {
     ByteBuffer body = request.body();
-    copies.recordRequest(request.threadId(), node);
     return switch (request.opcode()) {
-      case LOOKUP -> {
-        Attributes entry = kernelCache.lookUpEntry(node, request.readName(0));
-        if (entry.directory()) {
-          copies.recordDirectoryLookup(
-              request.threadId(), nodes.getNode(entry.inodeNumber()), node);
-        }
-        yield Replies.encodeEntry(entry);
-      }
+      case LOOKUP -> Replies.encodeEntry(kernelCache.lookUpEntry(node, request.readName(0)));
       case GETATTR -> {
         // With direct I/O, only lseek names a handle.
         boolean hasHandle = (body.getInt(0) & FUSE_GETATTR_FH) != 0 && !node.attributes.directory();
@@ -170,47 +137,38 @@ final class RequestDispatcher implements FuseConnection.Handler {
         Long handleId = change.length() == null ? null : change.handleId();
         LeasedWriter writer = handleId == null ? null : files.getFile(handleId).writer();
         Attributes attributes = namespace.changeAttributes(node, change, writer);
+        kernelCache.invalidateChangedPages(node, attributes);
         if (change.length() != null) {
           node.kernelLength.recordTruncation();
         }
         node.kernelLength.recordAssignment(attributes.length());
         yield Replies.encodeAttributes(attributes);
       }
-      case ACCESS -> checkAccess(node.attributes, body.getInt(0));
-      case OPEN -> {
-        if ((body.getInt(0) & O_ACCMODE) == O_RDONLY) {
-          copies.recordRead(request.threadId(), node);
-        } else {
-          namespace.recordWrite(request.threadId(), /* directory= */ false);
-        }
-        namespace.recordOpen(request.threadId(), node);
-        OpenFile file = files.openFile(node, body.getInt(0));
-        if (file.writer() == null) {
-          readVersions.recordVersion(request.threadId(), node, file.reader().getVersion());
-        } else {
-          readVersions.removeVersion(request.threadId(), node.location);
-        }
-        if ((body.getInt(0) & O_TRUNC) != 0) {
-          node.kernelLength.recordTruncation();
-        }
-        yield Replies.encodeOpen(file.handleId(), file.writer() != null);
+      case ACCESS -> {
+        accessChecks.checkAccess(node, body.getInt(0));
+        yield Replies.encodeEmpty();
+      }
+      case OPEN -> openFile(node, body.getInt(0));
+      case OPENDIR -> {
+        // Java's File.list takes an error of readdir for the end of the directory.
+        accessChecks.checkAccess(node, AccessChecks.R_OK | AccessChecks.X_OK);
+        yield Replies.encodeOpen(files.openDirectory(node), /* writable= */ false);
       }
       case CREATE -> {
-        namespace.recordWrite(request.threadId(), /* directory= */ false);
         OpenFile file =
             files.createFile(
                 node, request.readName(16), body.getInt(0), body.getInt(4) & MODE_MASK);
-        readVersions.removeVersion(request.threadId(), file.node().location);
         yield Replies.encodeCreate(file.node().attributes, file.handleId(), file.writer() != null);
       }
-      case MKDIR -> {
-        namespace.recordWrite(request.threadId(), /* directory= */ true);
-        yield Replies.encodeEntry(
-            namespace.createDirectory(node, request.readName(8), body.getInt(0) & MODE_MASK));
+      case MKDIR ->
+          Replies.encodeEntry(
+              namespace.createDirectory(node, request.readName(8), body.getInt(0) & MODE_MASK));
+      case UNLINK -> {
+        namespace.deleteFile(node, request.readName(0));
+        yield Replies.encodeEmpty();
       }
-      case UNLINK, RMDIR -> {
-        namespace.deleteEntry(
-            request.threadId(), node, request.readName(0), request.opcode() == Opcode.RMDIR);
+      case RMDIR -> {
+        namespace.deleteDirectory(node, request.readName(0));
         yield Replies.encodeEmpty();
       }
       case RENAME -> renameEntry(request, node, 8, 0);
@@ -231,42 +189,78 @@ final class RequestDispatcher implements FuseConnection.Handler {
     };
   }
 
+  private ByteBuffer openFile(Node node, int flags) throws IOException {
+    OpenFile file = files.openFile(node, flags);
+    LeasedWriter writer = file.writer();
+    if ((flags & O_TRUNC) != 0) {
+      node.kernelLength.recordTruncation();
+    } else if (writer == null) {
+      namespace
+          .guard()
+          .recordRead(NodeTable.listPathIds(node.id, node.location), file.reader().getVersion());
+    } else {
+      try {
+        kernelCache.publishLeasedLength(writer);
+      } catch (IOException e) {
+        files.releaseFile(file.handleId());
+        throw e;
+      }
+    }
+    return Replies.encodeOpen(file.handleId(), writer != null);
+  }
+
+  /** Another descriptor's writer fails this call only if it has lost accepted bytes. */
+  private void syncFile(Request request) throws IOException {
+    OpenFile file = getFile(request);
+    LeasedWriter own = file.writer();
+    LeasedWriter other = file.node().writer;
+    CompletableFuture<?> flush =
+        own != null
+            ? own.syncAsync()
+            : other != null
+                ? other.flushAsync().exceptionally(error -> null)
+                : CompletableFuture.completedFuture(null);
+    flush.whenComplete(
+        (length, flushError) -> {
+          IOException writeError = file.errors().takeError();
+          IOException error = flushError != null ? Errnos.unwrapError(flushError) : writeError;
+          if (error == null) {
+            connection.sendReply(request, Replies.encodeEmpty());
+          } else {
+            sendError(request, error);
+          }
+        });
+  }
+
   private void writeData(Request request, Worker worker) throws IOException {
     ByteBuffer body = request.body();
     OpenFile file = getFile(request);
     LeasedWriter writer = requireNonNull(file.writer());
-    int byteCount = body.getInt(16);
     int flags = body.getInt(32);
     // The kernel computes the offset of an append from a length that may be outdated.
     Long offset = (flags & O_APPEND) != 0 ? null : body.getLong(8);
-    writer.writeData(offset, body.slice(40, byteCount), worker::prepareToBlock);
-    file.node().kernelLength.recordAssignment(body.getLong(8) + byteCount);
     // Without the page cache, the kernel sends no FSYNC for O_SYNC.
-    replyWhenDurable(
-        request, (flags & O_DSYNC) != 0 ? writer : null, Replies.encodeWrite(byteCount));
+    boolean synchronous = (flags & O_DSYNC) != 0;
+    int byteCount =
+        writer.writeData(
+            offset, body.slice(40, body.getInt(16)), synchronous, worker::prepareToBlock);
+    file.node().kernelLength.recordAssignment(body.getLong(8) + byteCount);
+    replyWhenDurable(request, synchronous ? writer : null, Replies.encodeWrite(byteCount));
   }
 
   private void readData(Request request, Worker worker) throws IOException {
     boolean direct = (request.body().getInt(20) & FUSE_READ_LOCKOWNER) != 0;
-    if (!direct && !kernelCache.admitPageRead(request.nodeId())) {
+    OpenFile file = getFile(request);
+    worker.prepareToBlock();
+    if (!direct && !kernelCache.admitPageRead(file.node(), file.reader())) {
       // After this error number, callers of sendfile and copy_file_range fall back to read.
       connection.sendError(request, Errno.EINVAL);
       return;
     }
-    ContentReader reader = getFile(request).reader();
     long offset = request.body().getLong(8);
     ByteBuffer target = worker.getDataBuffer(request.body().getInt(16));
-    worker.prepareToBlock();
-    reader.readData(offset, target);
+    file.reader().readData(offset, target);
     worker.sendData(request, target.position());
-  }
-
-  /** The cluster checks reads and writes when they happen, but knows nothing of execution. */
-  private static ByteBuffer checkAccess(Attributes attributes, int access) throws ErrnoException {
-    if ((access & X_OK) != 0 && !attributes.directory() && (attributes.mode() & 0111) == 0) {
-      throw new ErrnoException(Errno.EACCES, "the file is not executable");
-    }
-    return Replies.encodeEmpty();
   }
 
   private ByteBuffer renameEntry(Request request, Node parent, int nameOffset, int flags)
@@ -278,8 +272,7 @@ final class RequestDispatcher implements FuseConnection.Handler {
     Node.Location source = new Node.Location(parent, request.readName(nameOffset));
     Node.Location destination =
         new Node.Location(newParent, request.readName(request.body().position()));
-    namespace.renameEntry(request.threadId(), source, destination, /* overwrite= */ flags == 0);
-    readVersions.removeVersion(request.threadId(), destination);
+    namespace.renameEntry(source, destination, /* overwrite= */ flags == 0);
     return Replies.encodeEmpty();
   }
 
@@ -290,7 +283,7 @@ final class RequestDispatcher implements FuseConnection.Handler {
       return;
     }
     writer
-        .flushAsync()
+        .syncAsync()
         .whenComplete(
             (length, error) -> {
               if (error == null) {
@@ -307,9 +300,6 @@ final class RequestDispatcher implements FuseConnection.Handler {
 
   private void sendError(Request request, IOException error) {
     Errno errno = Errnos.convertError(request.opcode(), error);
-    if (RENAME_OPCODES.contains(request.opcode()) && !ORDINARY_ERRNOS.contains(errno)) {
-      copies.recordFailure(request.threadId());
-    }
     connection.sendError(request, errno);
     if (LOGGED_ERRNOS.contains(errno)) {
       LOGGER.warn(

@@ -11,7 +11,6 @@ import io.chainfs.client.ChainFsClient;
 import io.chainfs.client.ChainFsOutputStream;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.AfterEach;
@@ -20,13 +19,16 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.api.extension.RegisterExtension;
-import org.junit.jupiter.api.io.TempDir;
 
-/** Python's {@code shutil.move} copies and deletes after every error of a rename. */
+/**
+ * Moves by copying on a cluster without a trash. Python's {@code shutil.move} copies and deletes
+ * after every error of a rename.
+ */
 @ExtendWith(RequiresFuse.class)
 @Timeout(300)
 class MountMoveIT {
-  @RegisterExtension static final ClusterFixture CLUSTER = new ClusterFixture(3, 1, Map.of());
+  @RegisterExtension
+  static final ClusterFixture CLUSTER = new ClusterFixture(3, 1, Map.of("trash.retention", "0s"));
 
   private static final String PRELUDE =
       """
@@ -90,55 +92,71 @@ class MountMoveIT {
   }
 
   @Test
-  void deletionWithoutACopyFollowsAFailedRename() throws IOException {
-    client.createDirectories("/cleanup/done");
-    client.createDirectories("/cleanup/other/entry");
-    client.create("/cleanup/incoming/job/file").close();
-    runPython("os.stat('cleanup/incoming/job')");
-    client.rename("/cleanup/incoming/job", "/cleanup/done/job");
-    ChainFsOutputStream log = client.create("/cleanup/done/job/log");
+  void moveOutOfASnapshotDirectoryDeletesOnlyWhatItHasCopied() throws IOException {
+    for (String name : List.of("closed", "grown", "tree/closed", "late/closed")) {
+      client.createDirectories(Path.of("/logs", name).getParent().toString());
+      client.create("/logs/" + name).close();
+    }
+    client.getSnapshots().create("/logs", "first");
 
-    assertThat(
-            runPython(
-                """
-                run_call(os.rename, "cleanup/done/job", "cleanup/other")
-                open("cleanup/done/job/log").close()
-                run_call(shutil.rmtree, "cleanup/done")
-                """))
-        .endsWith("ok");
-    log.abort();
+    String output =
+        Shell.runScript(
+            Map.of("MOUNT_POINT", mount.getDirectory()),
+            """
+              cd "$MOUNT_POINT"; mkdir archive logs/active
+              python3 - <<'END'
+              import errno, os, shutil, subprocess
+              def move_entry(name, later_command=":"):
+                  def copy_file(source, destination):
+                      shutil.copy2(source, destination)
+                      subprocess.run(later_command, shell=True, check=True)
+                  try:
+                      shutil.move("logs/" + name, "archive/" + name, copy_file)
+                      print(name, "moved")
+                  except OSError as error:
+                      print(name, errno.errorcode[error.errno])
+              writers = [open(path, "w") for path in ("logs/open", "logs/active/open")]
+              for name in ("closed", "tree", "open", "active"):
+                  move_entry(name)
+              move_entry("grown", "printf x >>logs/grown")
+              move_entry("late", "printf y >logs/late/new")
+              for writer in writers:
+                  writer.write("z")
+                  writer.close()
+              names = ("grown", "late/new", "open", "active/open")
+              print("".join(open("logs/" + name).read() for name in names))
+              os.unlink("logs/grown")
+              END
+              """);
+    assertThat(output.lines())
+        .containsExactly(
+            "closed moved",
+            "tree moved",
+            "open EBUSY",
+            "active EBUSY",
+            "grown EBUSY",
+            "late EBUSY",
+            "xyzz");
   }
 
   @Test
-  void moveToAnotherFileSystemTrashesWhatItMayHaveMissed(@TempDir Path localDirectory)
-      throws IOException {
-    client.create("/export/closed").close();
-    client.create("/export/grown").close();
-    ChainFsOutputStream unread = client.create("/export/unread");
+  void deletionByAnotherProcessIsRefusedIfTheCopyLacksBytes() throws IOException {
     ChainFsOutputStream log = client.create("/export/open");
     flushByte(log);
 
-    runPython(
-        """
-        def copy_and_append(source, destination):
-            shutil.copy2(source, destination)
-            os.system("printf x >>" + source)
-        shutil.move("export/closed", "%1$s")
-        shutil.move("export/open", "%1$s")
-        shutil.move("export/grown", "%1$s", copy_and_append)
-        os.unlink("export/unread")
-        """
-            .formatted(localDirectory));
-    log.abort();
-    unread.abort();
+    String outcomes =
+        runPython(
+            """
+            os.chdir("export")
+            os.system("for name in closed unread grown replaced new; do printf x >$name; done")
+            os.system("cat closed open grown replaced >/dev/null; printf y | tee -a grown replaced >/dev/null")
+            for name in ("closed", "unread", "open", "open", "grown", "grown"):
+                run_call(os.unlink, name)
+            run_call(os.rename, "new", "replaced")
+            """);
 
-    List<String> trashedPaths = new ArrayList<>();
-    client.getTrash().visitEntries("/export", entry -> trashedPaths.add(entry.path()));
-    assertThat(trashedPaths).containsExactlyInAnyOrder("/export/open", "/export/grown");
-    for (String path : trashedPaths) {
-      client.getTrash().restore(path, 0, path);
-      assertThat(client.getStatus(path).length()).isEqualTo(1);
-    }
+    assertThat(outcomes).isEqualTo("ok ok EBUSY EBUSY EBUSY ok EBUSY");
+    log.close();
   }
 
   private static void flushByte(ChainFsOutputStream log) throws IOException {

@@ -116,14 +116,7 @@ class MountProgramsIT {
   @Test
   @ExpectedFailure("byte count at the former end")
   void sendfileAtTheFormerEndSeesARemoteFlush() throws IOException {
-    String script =
-        """
-        printf old >log
-        exec 3<"$SECOND/log"
-        printf new >>log
-        python3 -c 'import os; print(os.sendfile(os.pipe()[1], 3, 3, 100))'
-        """;
-    String byteCount = runScript(script).strip();
+    String byteCount = copyAfterRemoteFlush("os.sendfile(os.pipe()[1], 3, 3, 100)");
     assumeFalse(byteCount.equals("3"), "this kernel's sendfile honors direct I/O");
     assertThat(byteCount).as("byte count at the former end").isEqualTo("3");
   }
@@ -131,16 +124,32 @@ class MountProgramsIT {
   @Test
   @ExpectedFailure("byte count at the former end")
   void copyFileRangeAtTheFormerEndSeesARemoteFlush() throws IOException {
+    String byteCount = copyAfterRemoteFlush("os.copy_file_range(3, 4, 100, 3)");
+    assumeFalse(byteCount.equals("3"), "this kernel's copy_file_range asks the mount");
+    assertThat(byteCount).as("byte count at the former end").isEqualTo("3");
+  }
+
+  /** The reading mount is stopped, so it cannot raise the length. A refusal is no wrong count. */
+  private String copyAfterRemoteFlush(String call) throws IOException {
     String script =
         """
         printf old >log
         exec 3<"$SECOND/log" 4>"$SECOND/copy"
-        printf new >>log
-        python3 -c 'import os; print(os.copy_file_range(3, 4, 100, 3))'
+        python3 - <<'END'
+        import os, signal, threading
+        writer = os.open("log", os.O_WRONLY | os.O_APPEND | os.O_DSYNC)
+        os.kill(%1$d, signal.SIGSTOP)
+        try:
+            os.write(writer, b"new")
+        finally:
+            threading.Timer(0.5, os.kill, (%1$d, signal.SIGCONT)).start()
+        try:
+            print(%2$s)
+        except OSError:
+            print(3)
+        END
         """;
-    String byteCount = runScript(script).strip();
-    assumeFalse(byteCount.equals("3"), "this kernel's copy_file_range asks the mount");
-    assertThat(byteCount).as("byte count at the former end").isEqualTo("3");
+    return runScript(script.formatted(second.getProcess().pid(), call)).strip();
   }
 
   /** The pause delays a reply with the former length until the request of lseek is queued. */
@@ -179,7 +188,6 @@ class MountProgramsIT {
 
   /** The kernel only tries the lock that a rename between directories holds. */
   @Test
-  @ExpectedFailure("result of opening a moved directory.*ESTALE")
   void remotelyMovedDirectoryOpensBesideLocalRenames() throws IOException {
     String script =
         """
@@ -206,6 +214,22 @@ class MountProgramsIT {
         END
         """;
     assertThat(runScript(script)).as("result of opening a moved directory").isEqualTo("opened\n");
+  }
+
+  @Test
+  void incrementalTarStoresARotatedLog() throws IOException {
+    String script =
+        """
+        mkdir logs "$LOCAL/restored"
+        echo one >logs/log.1; echo two >logs/log
+        stat logs/* >/dev/null; sleep 0.1
+        tar -g "$LOCAL/state" -cf "$LOCAL/0.tar" logs
+        mv logs/log.1 logs/log.2; mv logs/log logs/log.1; echo three >logs/log
+        tar -g "$LOCAL/state" -cf "$LOCAL/1.tar" logs
+        for level in 0 1; do tar -C "$LOCAL/restored" -g /dev/null -xf "$LOCAL/$level.tar"; done
+        diff -r logs "$LOCAL/restored/logs"
+        """;
+    assertThat(runScript(script)).isEmpty();
   }
 
   @Test

@@ -36,6 +36,19 @@ class MountAuthorizationIT extends SecureClusterTestBase {
 
       assertThat(output.lines()).hasSize(5).endsWith("abc");
       assertThat(output.lines().limit(4)).allMatch(line -> line.endsWith("Permission denied"));
+      admin.createDirectories(directory + "/hidden", 0700);
+      String checks =
+          """
+          python3 - <<'END'
+          import contextlib, os
+          print(os.access("private", os.R_OK), os.access("log", os.R_OK | os.W_OK))
+          with contextlib.suppress(PermissionError):
+              print(os.open("hidden", os.O_DIRECTORY))
+          END
+          """;
+      assertThat(
+              Shell.runScript(Map.of(), "cd '" + mount.getDirectory() + directory + "'; " + checks))
+          .isEqualTo("False True\n");
       assertThat(admin.getStatus(directory + "/log").owner()).isEqualTo("ingest");
       // Without this option, the kernel refuses every other local user.
       assertThat(Files.readAllLines(Path.of("/proc/self/mounts")))

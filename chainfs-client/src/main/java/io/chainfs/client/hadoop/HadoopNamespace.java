@@ -91,6 +91,7 @@ public record HadoopNamespace(ChainFsClient client) {
         0,
         0,
         0,
-        false);
+        false,
+        Instant.EPOCH);
   }
 }

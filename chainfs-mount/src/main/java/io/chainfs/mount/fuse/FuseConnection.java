@@ -1,5 +1,7 @@
 package io.chainfs.mount.fuse;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.sun.jna.LastErrorException;
 import com.sun.jna.Memory;
 import com.sun.jna.Pointer;
@@ -35,6 +37,8 @@ public final class FuseConnection {
   /** The size of {@code fuse_out_header}. */
   private static final int REPLY_HEADER_SIZE = 16;
 
+  private static final int FUSE_NOTIFY_INVAL_INODE = 2;
+  private static final int FUSE_NOTIFY_INVAL_ENTRY = 3;
   private static final int FUSE_NOTIFY_STORE = 4;
 
   /** The size of {@code fuse_out_header} and {@code fuse_notify_store_out}. */
@@ -123,6 +127,37 @@ public final class FuseConnection {
           && !disconnection.isDone()) {
         LOGGER.error(
             "The kernel refused length={} of nodeId={}: {}", length, nodeId, e.getMessage());
+      }
+    }
+  }
+
+  /** Removes all cached pages of a file. Blocks while a read of one is unanswered. */
+  public void invalidatePages(long nodeId) {
+    sendNotification(
+        FUSE_NOTIFY_INVAL_INODE, nodeId, allocateReply(24).putLong(nodeId).putLong(0).putLong(0));
+  }
+
+  /**
+   * Makes the kernel drop an entry, and forget its node unless that is in use. Blocks while a call
+   * holds the lock of the parent.
+   */
+  public void invalidateEntry(long parentId, String name) {
+    byte[] encodedName = name.getBytes(UTF_8);
+    ByteBuffer message = allocateReply(16 + encodedName.length + 1);
+    message.putLong(parentId).putInt(encodedName.length).putInt(0).put(encodedName).put((byte) 0);
+    sendNotification(FUSE_NOTIFY_INVAL_ENTRY, parentId, message);
+  }
+
+  @SuppressWarnings("ByteBufferBackingArray") // Every message comes from allocateReply.
+  private void sendNotification(int code, long nodeId, ByteBuffer message) {
+    message.putInt(0, message.position()).putInt(4, code);
+    try {
+      Libc.write(descriptor, message.array(), message.position());
+    } catch (LastErrorException e) {
+      // ENOENT means that the kernel has no such inode or entry.
+      if (e.getErrorCode() != Errno.ENOENT.getNumber() && !disconnection.isDone()) {
+        LOGGER.error(
+            "The kernel refused notification={} of nodeId={}: {}", code, nodeId, e.getMessage());
       }
     }
   }

@@ -120,13 +120,12 @@ public final class Replies {
     reply.putLong(attributes.inodeNumber()).putLong(attributes.length());
     // With fewer sectors, cp and tar would look for holes.
     reply.putLong((attributes.length() + SECTOR_SIZE - 1) / SECTOR_SIZE);
-    // The metadata has no change time, so the modification time is also reported as that.
-    long modificationSeconds = attributes.modificationTime().getEpochSecond();
-    int modificationNanos = attributes.modificationTime().getNano();
     reply.putLong(attributes.accessTime().getEpochSecond());
-    reply.putLong(modificationSeconds).putLong(modificationSeconds);
+    reply.putLong(attributes.modificationTime().getEpochSecond());
+    reply.putLong(attributes.changeTime().getEpochSecond());
     reply.putInt(attributes.accessTime().getNano());
-    reply.putInt(modificationNanos).putInt(modificationNanos);
+    reply.putInt(attributes.modificationTime().getNano());
+    reply.putInt(attributes.changeTime().getNano());
     reply.putInt(attributes.mode() | (attributes.directory() ? S_IFDIR : S_IFREG));
     // For a directory, one link tells find that the number of subdirectories is unknown.
     reply.putInt(attributes.deleted() ? 0 : 1);

@@ -9,10 +9,9 @@ import java.nio.charset.CharacterCodingException;
  * One request of the kernel.
  *
  * @param id identifies the request in its reply
- * @param threadId that of the caller, or 0 if it is outside the mount's PID namespace
  * @param body the arguments, in native byte order. They are valid until the handler returns.
  */
-public record Request(Opcode opcode, long id, long nodeId, int threadId, ByteBuffer body) {
+public record Request(Opcode opcode, long id, long nodeId, ByteBuffer body) {
   /** The size of {@code fuse_in_header}. */
   private static final int HEADER_SIZE = 40;
 
@@ -21,7 +20,6 @@ public record Request(Opcode opcode, long id, long nodeId, int threadId, ByteBuf
         Opcode.fromNumber(message.getInt(4)),
         message.getLong(8),
         message.getLong(16),
-        message.getInt(32),
         message.slice(HEADER_SIZE, message.getInt(0) - HEADER_SIZE).order(message.order()));
   }
 

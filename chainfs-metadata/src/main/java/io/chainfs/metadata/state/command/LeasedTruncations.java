@@ -76,6 +76,7 @@ record LeasedTruncations(Tables tables, WriterCommands writers) {
   private ResolvedPath resolveClosedFile(Caller caller, String path) throws ChainFsException {
     ResolvedPath resolved = tables.namespace.resolvePath(caller, path);
     tables.leases.requireClosedFile(caller, resolved, Permissions.WRITE);
+    tables.writerRecords.checkNotSuspended(resolved);
     tables.leases.checkCapacity();
     return resolved;
   }
