@@ -1,10 +1,11 @@
 # Gateways' clients got old content or a false success
 
-Model testers found the headers and the three cases of Python's exit. The others come from a model's review of the journal and the code.
+Model testers found the headers, the ETag and the three cases of Python's exit. The others come from a model's review of the journal and the code.
 
 | How it showed | Cause | Fix | Test |
 |---|---|---|---|
 | `rclone sync` skipped a rewritten file. | `countEdit` kept `x-amz-meta-mtime`. | From level 6, an edit drops the user metadata, and at length 0 all headers. S3's own append keeps them, as Amazon's does. | `ObjectSafetyTest.newContentHasNoStaleHeaders` |
+| A `touch` or a refused write on a mount dropped an object's ETag and checksum. | Opening a writer counted as a change. | From level 6, the writer's first commit drops them. | `ObjectSafetyTest.writerDropsTheDigestOnlyWithItsFirstBytes` |
 | `If-Modified-Since` gave 304 after an older file was renamed onto the key. | A rename keeps the modification time. | From level 6, an inode has the time of its last move. `Last-Modified` is the latest one along the path. | `S3ObjectIT.lastModifiedCoversMovesAndHasAValidYear` |
 | `FOLLOW` with only an offset continued in another file. | The path selected the file. | It needs `fileid`, and after any truncation `truncationcount`. | `StreamEndpointIT.offsetNeedsTheVersionOfItsFile` |
 | `fsspec.mv` onto a file did nothing. | fsspec ignores the result `false`. | The user agent `python-requests` gets the error. | `WebHdfsIT.refusedRenameIsAnErrorForPythonClients` |

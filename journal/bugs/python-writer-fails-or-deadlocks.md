@@ -11,5 +11,6 @@ Found by three model testers.
 | A flush took 74 s with `retry_timeout=10`. | The time started at the first failure, and was checked after a whole round. | It starts with the stall and bounds each wait. A silence gets one more attempt. | `test_retry_timeout_does_not_wait_for_every_silent_gateway` |
 | Writers lost their lease on a gateway that was cut off from the metadata. | It still answered pings and acknowledged flushes. | Its acks say `"ready":false`, and the writer moves if another gateway is ready. Ending the stream would stop flushes in an outage of the whole metadata group. | `test_leaves_a_gateway_that_is_not_ready` |
 | A follower of an unreadable file ignored `retry_timeout`. | Each pong counted as progress. | After `BLOCK_UNAVAILABLE`, only a message does. | `test_unreadable_file_fails_after_retry_timeout` |
+| A writer failed if it reconnected between the installation of its new certificate and key. | It kept no previous TLS context. | It keeps the last valid one. | `test_keeps_its_certificate_during_a_renewal` |
 
 Rejected: a limit on concurrent attempts multiplies the time to leave a frozen gateway. A `RuntimeError` in the signal handler would make an ordinary shutdown fail at random.

@@ -1,6 +1,6 @@
 # Valid S3 requests failed, and space was not freed
 
-Found by three model testers.
+Found by four model testers.
 
 | How it showed | Cause | Fix | Test |
 |---|---|---|---|
@@ -9,6 +9,7 @@ Found by three model testers.
 | One time beyond the year 9999 broke a listing. | Clients parse four digits. | Times are clamped. | `S3ObjectIT.lastModifiedCoversMovesAndHasAValidYear` |
 | A put right after a mount's `close` got 409. | The kernel reports the last close later. | A change retries `LEASE_HELD` for about 1 s, so a real 409 takes that long. | `S3CallTest` |
 | A deleted bucket's uploads held their quota for 7 days. | Only their age ended them. | From level 6, the expiry also ends uploads without a bucket. | `ObjectSafetyTest.uploadEndsWithItsBucket` |
+| `aws s3 cp` of a snapshot's file of 8 MiB got 403. | It first asks for the tags, whose lookup refused snapshots. | That lookup reads them. | `S3ObjectIT.fileOfASnapshotHasAnEmptyTagSet` |
 
 **Not fixed.** A snapshot retains the blocks of an older file that was moved into its tree after it, and then deleted. Nothing records when a block arrived in a tree: directories move without touching their files,
 and a concat moves blocks between files. A wrong answer would free a snapshot's data, so this needs its own design.

@@ -79,6 +79,13 @@ def test_leaves_and_refuses_a_revoked_gateway(cluster, path, tmp_path):
         chainfs.follow(cluster.urls, path, tls_directory=unused_client)
 
 
+def test_keeps_its_certificate_during_a_renewal(cluster, path, tmp_path):
+    client = shutil.copytree(cluster.issue_certificate("admin", "renewer"), tmp_path / "client")
+    with chainfs.LogWriter(cluster.urls, f"{path}/0", tls_directory=client) as writer:
+        shutil.copy(cluster.issue_certificate("admin", "successor") / "certificate.pem", client)
+        writer.roll(f"{path}/1")
+
+
 def test_names_a_directory_without_certificates(cluster, path, tmp_path):
     with pytest.raises(chainfs.ChainFsError, match=f"tls_directory={tmp_path}"):
         chainfs.LogWriter(cluster.urls, path, tls_directory=tmp_path)

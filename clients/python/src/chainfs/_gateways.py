@@ -44,6 +44,8 @@ _TLS_FILE_NAMES = ("ca.pem", "certificate.pem", "key.pem")
 
 # For each URL, until when a slow answer is expected, because one to another stream was slow.
 _overload_end_times: dict[str, float] = {}
+# For each tls_directory, the last valid content of its files.
+_ssl_contexts: dict[Path, tuple[list[bytes], ssl.SSLContext]] = {}
 
 
 class ConnectionOptions(TypedDict, total=False):
@@ -292,24 +294,23 @@ class Gateways:
 
 
 def _load_tls(directory: Path) -> tuple[ssl.SSLContext, Revocations]:
+    """Keeps the previous files while the current ones are invalid, as during a renewal."""
+    directory = directory.absolute()
     revocations = load_revocations(directory)
+    previous = _ssl_contexts.get(directory)
     try:
-        contents = tuple((directory / name).read_bytes() for name in _TLS_FILE_NAMES)
-        return _create_ssl_context(directory, contents, revocations), revocations
+        contents = [(directory / name).read_bytes() for name in _TLS_FILE_NAMES]
+        if previous is None or previous[0] != contents:
+            _ssl_contexts[directory] = contents, _create_ssl_context(directory, revocations)
     except OSError as error:
-        raise create_error(
-            "INVALID_ARGUMENT",
-            f"cannot load ca.pem, certificate.pem and key.pem of tls_directory={directory}: "
-            f"{error}",
-        ) from error
+        message = f"cannot load ca.pem, certificate.pem and key.pem of tls_directory={directory}"
+        if previous is None:
+            raise create_error("INVALID_ARGUMENT", f"{message}: {error}") from error
+        _logger.warning("Keeping the previous files, as the process %s: %s", message, error)
+    return _ssl_contexts[directory][1], revocations
 
 
-@functools.lru_cache(maxsize=16)
-def _create_ssl_context(
-    directory: Path, contents: tuple[bytes, ...], revocations: Revocations
-) -> ssl.SSLContext:
-    """`contents` is only part of the cache's key."""
-
+def _create_ssl_context(directory: Path, revocations: Revocations) -> ssl.SSLContext:
     class CheckedSession(ssl.SSLObject):
         def do_handshake(self) -> None:
             super().do_handshake()

@@ -564,6 +564,16 @@ class S3ObjectIT extends S3TestBase {
   }
 
   @Test
+  void fileOfASnapshotHasAnEmptyTagSet() throws IOException {
+    putText("file", "text");
+    client.getSnapshots().create("/" + bucket, "first");
+    assertThat(
+            s3.getObjectTagging(request -> request.bucket(bucket).key(".snapshot/first/file"))
+                .tagSet())
+        .isEmpty();
+  }
+
+  @Test
   void snapshotIsReadableButNeitherListedNorWritable() throws IOException {
     putText("directory/file", "old");
     new CommandRunner(Map.of())

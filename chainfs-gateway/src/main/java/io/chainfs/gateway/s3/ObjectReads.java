@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.chainfs.client.ChainFsObjects;
+import io.chainfs.client.LengthMode;
 import io.chainfs.gateway.support.FileReads;
 import io.chainfs.gateway.support.ResponseBody;
 import io.chainfs.gateway.support.Tasks;
@@ -54,6 +55,17 @@ record ObjectReads(S3Call call, Semaphore largeBuffers) {
                     ChainFsException.from(error).getCode() == ErrorCode.IS_A_DIRECTORY
                         ? S3Call.createAbsenceError(name)
                         : error));
+  }
+
+  /** No object has tags, but the AWS CLI asks for those of a multipart copy's source. */
+  CompletableFuture<?> sendTags() throws IOException {
+    ObjectName name = call.exchange().getName();
+    if (!isFileKey(name) || !name.getKey().contains(".snapshot/")) {
+      call.requireObject(name);
+    } else if (call.client().getStatus(ObjectKeys.getPath(name), LengthMode.SEALED).directory()) {
+      throw S3Call.createAbsenceError(name);
+    }
+    return call.exchange().sendDocument(new XmlWriter("Tagging").openElement("TagSet"));
   }
 
   static boolean isFileKey(ObjectName name) {

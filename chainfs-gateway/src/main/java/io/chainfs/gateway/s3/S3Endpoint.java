@@ -174,10 +174,7 @@ public final class S3Endpoint {
       case LIST_OBJECT_VERSIONS -> new Listings(call).listVersions();
       case LIST_MULTIPART_UPLOADS -> new Listings(call).listUploads();
       case GET_OBJECT, HEAD_OBJECT -> new ObjectReads(call, context.largeBuffers()).sendObject();
-      case GET_OBJECT_TAGGING -> {
-        call.requireObject(call.exchange().getName());
-        yield call.exchange().sendDocument(new XmlWriter("Tagging").openElement("TagSet"));
-      }
+      case GET_OBJECT_TAGGING -> new ObjectReads(call, context.largeBuffers()).sendTags();
       case PUT_OBJECT -> new ObjectWrites(call).putObject();
       case COPY_OBJECT -> new Copies(call).copyObject();
       case DELETE_OBJECT -> new Deletions(call).deleteObject();

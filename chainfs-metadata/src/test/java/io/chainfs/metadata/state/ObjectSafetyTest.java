@@ -111,6 +111,19 @@ class ObjectSafetyTest {
     assertThat(fixture.getUsage("/").getReservedBytes()).isZero();
   }
 
+  @Test
+  void writerDropsTheDigestOnlyWithItsFirstBytes() throws ChainFsException {
+    ObjectAttributes uploaded = getStatus().getObject();
+    OpenWriterResponse idle = fixture.applyCommand(Commands.appendFile(PATH)).getWriter();
+    fixture.applyCommand(Commands.closeFile(idle.getHandle(), 10));
+    assertThat(getStatus().getObject()).isEqualTo(uploaded);
+
+    OpenWriterResponse writer = fixture.applyCommand(Commands.appendFile(PATH)).getWriter();
+    fixture.applyCommand(Commands.commitPipeline(writer.getHandle(), 1, writer.getPipeline(), 0));
+    assertThat(getStatus().getObject().getEtag()).isEmpty();
+    assertThat(listHeaderNames()).containsExactly("content-type");
+  }
+
   private static AccessLimit createLimit(int mode, String owner, String group) {
     return AccessLimit.newBuilder().setMode(mode).setOwner(owner).setGroup(group).build();
   }

@@ -201,7 +201,7 @@ public final class NamespaceCommands {
     }
     tables.leases.checkCapacity();
     Inode stored =
-        Namespace.countEdit(tables.writerRecords.assignWriter(file, writerId), tables.counters);
+        Namespace.countAppend(tables.writerRecords.assignWriter(file, writerId), tables.counters);
     if (!stored.equals(file)) {
       namespace.updateInode(resolved.getLastEntry(), stored);
     }

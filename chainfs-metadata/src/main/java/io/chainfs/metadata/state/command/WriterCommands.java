@@ -211,6 +211,13 @@ public final class WriterCommands {
               Locale.ROOT, "cannot seal blockIndex=%d at length=0", commit.getBlockIndex()));
     }
 
+    if (block != null
+        && (seal || !request.getCloseFile())
+        && inode.hasObject()
+        && tables.counters.getFeatureLevel().dropsStaleHeaders()) {
+      // No new byte is visible before this commit.
+      tables.namespace.updateInode(tables.getEntry(file), Namespace.dropContentAttributes(inode));
+    }
     if (block != null && !request.getCloseFile() && open.blocks().get(0).getStamp() == 0) {
       // Until now a follower had no replica to poll.
       tables.events.recordChange(EVENT_APPEND, file.getFileId(), timeMillis);

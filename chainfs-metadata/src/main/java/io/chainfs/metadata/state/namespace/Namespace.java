@@ -85,27 +85,41 @@ public final class Namespace {
         .build();
   }
 
-  /**
-   * Returns {@code file} as it must be stored before its content can change. S3's user metadata may
-   * have the old content's digest or time, and an empty file keeps nothing of its old content.
-   */
+  /** Returns {@code file} as it must be stored after an edit of its content. */
   public static Inode countEdit(Inode file, Counters counters) {
     if (!counters.getFeatureLevel().countsEdits()) {
       return file;
     }
     Inode.Builder edited = file.toBuilder().setEditCount(file.getEditCount() + 1);
-    if (file.hasObject()) {
-      boolean keepsAll = !counters.getFeatureLevel().dropsStaleHeaders();
-      ObjectAttributes.Builder attributes = ObjectAttributes.newBuilder();
-      for (ObjectAttributes.Header header : file.getObject().getHeadersList()) {
-        if (keepsAll
-            || (file.getSealedLength() > 0 && !header.getName().startsWith("x-amz-meta-"))) {
-          attributes.addHeaders(header);
-        }
-      }
-      edited.setObject(attributes);
+    if (!file.hasObject()) {
+      return edited.build();
     }
-    return edited.build();
+    if (!counters.getFeatureLevel().dropsStaleHeaders()) {
+      return edited
+          .setObject(ObjectAttributes.newBuilder().addAllHeaders(file.getObject().getHeadersList()))
+          .build();
+    }
+    return file.getSealedLength() == 0
+        ? edited.setObject(ObjectAttributes.getDefaultInstance()).build()
+        : dropContentAttributes(edited.build());
+  }
+
+  /**
+   * Like {@link #countEdit}, for a new writer. It may write nothing, so its commit drops the rest.
+   */
+  public static Inode countAppend(Inode file, Counters counters) {
+    return counters.getFeatureLevel().dropsStaleHeaders()
+        ? file.toBuilder().setEditCount(file.getEditCount() + 1).build()
+        : countEdit(file, counters);
+  }
+
+  /** Drops S3's digests, and the user metadata, which may have the old content's digest or time. */
+  public static Inode dropContentAttributes(Inode file) {
+    ObjectAttributes.Builder attributes = ObjectAttributes.newBuilder();
+    file.getObject().getHeadersList().stream()
+        .filter(header -> !header.getName().startsWith("x-amz-meta-"))
+        .forEach(attributes::addHeaders);
+    return file.toBuilder().setObject(attributes).build();
   }
 
   /** Looks up as much of the path as exists, with execute access to each searched directory. */
