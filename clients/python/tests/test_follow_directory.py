@@ -136,6 +136,25 @@ def test_deletion_of_a_delivered_file_is_no_gap(cluster, path, deleted):
         wait_until(lambda: stream.poll(0) is None and not stream.position.files)
 
 
+def test_unread_log_in_the_trash_is_one_gap_and_continues_after_its_restore(cluster, path):
+    cluster.run("put", "-", f"{path}/first", input_bytes=b"seen")
+    with chainfs.follow_directory(cluster.urls, path) as stream:
+        assert stream.poll(TIMEOUT).data == b"seen"
+        wait_until(lambda: stream.poll(0) is None and "new" not in stream.position.cursor)
+        position = stream.position
+    cluster.run("put", "-", f"{path}/unread", input_bytes=b"unread")
+    cluster.run("rm", f"{path}/unread")
+    with chainfs.follow_directory(cluster.urls, path, position=position) as stream:
+        with pytest.raises(chainfs.FileTruncatedError, match=f"{path}/unread from offset=0"):
+            stream.poll(TIMEOUT)
+        position = stream.position
+    with chainfs.follow_directory(cluster.urls, path, position=position) as stream:
+        cluster.run("put", "-", f"{path}/later", input_bytes=b"later")
+        assert stream.poll(TIMEOUT).data == b"later"
+        cluster.run("trash", "restore", f"{path}/unread")
+        assert stream.poll(TIMEOUT).data == b"unread"
+
+
 def test_continues_while_the_directory_is_absent(cluster, path):
     cluster.run("put", "-", f"{path}/log", input_bytes=b"old")
     with chainfs.follow_directory(cluster.urls, path) as stream:

@@ -14,7 +14,7 @@ _CHUNK_HEADER = struct.Struct(">qqqii")
 
 
 class FilePosition(NamedTuple):
-    """An offset in one version of a file. Without `file_id`, the path selects the file."""
+    """An offset in one version of a file. Without `file_id`, the offset must be 0."""
 
     offset: int = 0
     file_id: int | None = None
@@ -22,7 +22,7 @@ class FilePosition(NamedTuple):
 
 
 class LogPosition(NamedTuple):
-    """`closed` tells that the file ended at `offset`, and had no writer."""
+    """`closed` tells that the file ended at `offset` and had no writer, or is in the trash."""
 
     file_id: int
     offset: int
@@ -172,11 +172,17 @@ class DirectoryFollower(Subscription[Chunk, DirectoryPosition]):
             self._cursor = update["cursor"]
             return
         file_id, path, reason = update["file_id"], update["path"], update["error"]
-        if kind in ("error", "trash"):
-            if reason:
-                _logger.warning("Cannot read %s for now: %s", path, reason)
+        if kind == "error":
+            _logger.warning("Cannot read %s for now: %s", path, reason)
             return
-        previous = self._positions_by_file_id.pop(file_id, None)
+        previous = self._positions_by_file_id.get(file_id)
+        if kind == "remove":
+            self._positions_by_file_id.pop(file_id, None)
+        elif kind == "trash" and reason and previous:
+            # A closed position has no further gap, and still continues after a restore.
+            self._positions_by_file_id[file_id] = previous._replace(closed=True)
+        if kind in ("trash", "remove") and previous and previous.closed:
+            return
         if kind in ("open", "close", "truncate"):
             self._positions_by_file_id[file_id] = LogPosition(
                 file_id, update["offset"], update["truncation_count"], closed=kind == "close"

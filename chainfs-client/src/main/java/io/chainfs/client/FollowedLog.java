@@ -7,10 +7,13 @@ import io.chainfs.client.internal.read.FileReader;
 import io.chainfs.protocol.ChainFsException;
 import io.chainfs.protocol.message.ErrorCode;
 import io.chainfs.protocol.message.FileInfo;
+import io.chainfs.transport.EventLoop;
 import io.netty.buffer.ByteBuf;
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.LongConsumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,6 +22,14 @@ import org.jspecify.annotations.Nullable;
  */
 final class FollowedLog {
   private static final int MAX_READ_BYTES = 1 << 20;
+
+  /** The first read of a pass is small, so that an unreadable file holds little memory. */
+  private static final int MIN_READ_BYTES = 64 << 10;
+
+  private static final int READ_GROWTH_FACTOR = 4;
+
+  /** How long a call may keep the permits that other files wait for. */
+  private static final Duration PERMIT_TIMEOUT = Duration.ofSeconds(2);
 
   /** Bounds the concurrent opens to 256. */
   private static final int OPEN_PERMIT_COUNT = 32 << 10;
@@ -34,7 +45,11 @@ final class FollowedLog {
    * @param removalListener receives the ID of a file after its last update
    */
   record Context(
-      AsyncClient client, UpdateQueue queue, LoopSemaphore backlog, LongConsumer removalListener) {}
+      AsyncClient client,
+      String rootPath,
+      UpdateQueue queue,
+      LoopSemaphore backlog,
+      LongConsumer removalListener) {}
 
   /** The consumer's position of the file. */
   private enum Report {
@@ -65,6 +80,7 @@ final class FollowedLog {
   /** The file may have bytes that no started pass sees. */
   private boolean changed = true;
 
+  private int maxReadBytes;
   private boolean running;
   private boolean waiting;
   private boolean holdsBacklogPermit;
@@ -80,15 +96,16 @@ final class FollowedLog {
   private boolean trashConfirmed;
   private boolean stopped;
 
-  FollowedLog(Context context, long fileId) {
+  /** The file had {@code truncationCount} when it was first seen in the tree. */
+  FollowedLog(Context context, long fileId, long truncationCount) {
     this.context = context;
     this.fileId = fileId;
+    this.truncationCount = truncationCount;
   }
 
   FollowedLog(Context context, long fileId, LogPosition position) {
-    this(context, fileId);
+    this(context, fileId, position.truncationCount());
     offset = position.offset();
-    truncationCount = position.truncationCount();
     report = position.closed() ? Report.CLOSED : Report.OPEN;
     changed = !position.closed();
   }
@@ -112,8 +129,24 @@ final class FollowedLog {
   /** Events are missing, so nothing is known about the present file. */
   void invalidateEvents() {
     pathCursor = "";
+    invalidateEnd();
+  }
+
+  /** The file may have changed while no event reported it. */
+  void invalidateEnd() {
     closedEnd = null;
     changed = true;
+  }
+
+  /** Checks the state in an event that does not tell whether the file has a writer. */
+  void checkEnd(long sealedLength, long newTruncationCount) {
+    boolean asLastEvent =
+        closedEnd != null
+            && closedEnd.offset() == sealedLength
+            && closedEnd.truncationCount() == newTruncationCount;
+    if (!asLastEvent && (isTruncated(newTruncationCount) || sealedLength > offset)) {
+      invalidateEnd();
+    }
   }
 
   /** Records that the file is in the tree. */
@@ -219,25 +252,55 @@ final class FollowedLog {
 
   private void startPass() {
     running = true;
+    maxReadBytes = MIN_READ_BYTES;
     reportState(Report.OPEN);
     holdsBacklogPermit = closedEnd != null || !hasPathCursor();
-    LoopSemaphore memory = context.queue().memory;
     (holdsBacklogPermit ? context.backlog().acquirePermits(1) : completedFuture(null))
-        .thenCompose(admitted -> memory.acquirePermits(OPEN_PERMIT_COUNT))
-        .thenRun(
-            () -> {
-              if (stopped) {
-                return;
-              }
-              changed = false;
-              context
-                  .client()
-                  .open(fileId)
+        .thenCompose(admitted -> callWithPermits(OPEN_PERMIT_COUNT, this::openReader))
+        .whenComplete((opened, error) -> continuePass(error));
+  }
+
+  private CompletableFuture<Void> openReader() {
+    if (stopped) {
+      return completedFuture(null);
+    }
+    changed = false;
+    return context
+        .client()
+        .open(new FileHandle(fileId, path.isEmpty() ? context.rootPath() : path))
+        .thenAccept(opened -> reader = opened);
+  }
+
+  /**
+   * A small call that stalls continues without its permits. A large one is ended, and the next pass
+   * starts with a small one. So unreadable files delay the others by {@link #PERMIT_TIMEOUT}.
+   */
+  private CompletableFuture<Void> callWithPermits(
+      int byteCount, Supplier<CompletableFuture<Void>> call) {
+    LoopSemaphore memory = context.queue().memory;
+    return memory
+        .acquirePermits(byteCount)
+        .thenCompose(
+            admitted -> {
+              CompletableFuture<Void> released = new CompletableFuture<>();
+              released.thenRun(() -> memory.releasePermits(byteCount));
+              Runnable timeoutHandler =
+                  () -> {
+                    released.complete(null);
+                    if (byteCount > MIN_READ_BYTES) {
+                      changed = true;
+                      closeReader();
+                    } else {
+                      releaseBacklogPermit();
+                    }
+                  };
+              EventLoop.Timer timer =
+                  context.client().getEventLoop().schedule(PERMIT_TIMEOUT, timeoutHandler);
+              return call.get()
                   .whenComplete(
-                      (opened, error) -> {
-                        memory.releasePermits(OPEN_PERMIT_COUNT);
-                        reader = opened;
-                        continuePass(error);
+                      (done, error) -> {
+                        timer.cancel();
+                        released.complete(null);
                       });
             });
   }
@@ -297,24 +360,17 @@ final class FollowedLog {
             context.client().getEventLoop());
   }
 
+  /** At offset 0 too, because the truncation may have removed bytes that were never read. */
   private boolean isTruncated(long currentCount) {
-    return offset > 0
-        && truncationCount != UNKNOWN_TRUNCATION_COUNT
-        && truncationCount != currentCount;
+    return truncationCount != UNKNOWN_TRUNCATION_COUNT && truncationCount != currentCount;
   }
 
   private void readData(FileReader current) {
-    int byteCount = (int) Math.min(current.getReplicatedLength() - offset, MAX_READ_BYTES);
-    LoopSemaphore memory = context.queue().memory;
-    memory
-        .acquirePermits(byteCount)
-        .thenCompose(admitted -> current.readRange(offset, byteCount))
-        .thenAccept(this::addData)
-        .whenComplete(
-            (added, error) -> {
-              memory.releasePermits(byteCount);
-              continuePass(error);
-            });
+    int byteCount = (int) Math.min(current.getReplicatedLength() - offset, maxReadBytes);
+    maxReadBytes = Math.min(MAX_READ_BYTES, maxReadBytes * READ_GROWTH_FACTOR);
+    callWithPermits(byteCount, () -> current.readRange(offset, byteCount).thenAccept(this::addData))
+        // Without a reader, the timeout has ended the read.
+        .whenComplete((added, error) -> continuePass(reader == null ? null : error));
   }
 
   private void addData(ByteBuf data) {
@@ -363,6 +419,10 @@ final class FollowedLog {
 
   private void addRemoval(LogUpdate.Type type) {
     boolean complete = report == Report.CLOSED || isAtClosedEnd();
+    if (complete && type == LogUpdate.Type.TRASH) {
+      // A later follower of this position has no event that shows the end.
+      reportState(Report.CLOSED);
+    }
     addUpdate(
         type,
         ByteBuffer.allocate(0),

@@ -12,6 +12,7 @@ import io.chainfs.protocol.ChainFsException;
 import io.chainfs.protocol.Limits;
 import io.chainfs.protocol.NamespaceMethods;
 import io.chainfs.protocol.message.ErrorCode;
+import io.chainfs.protocol.message.EventType;
 import io.chainfs.protocol.message.FileInfo;
 import io.chainfs.protocol.message.ListDirectoryRequest;
 import io.chainfs.protocol.message.ListDirectoryResponse;
@@ -20,17 +21,20 @@ import io.chainfs.protocol.message.WatchRequest;
 import io.chainfs.protocol.message.WatchResponse;
 import io.chainfs.transport.EventLoop;
 import java.util.ArrayDeque;
+import java.util.Comparator;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Queue;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Finds the files of a tree from listings and a watch, one call at a time. A listing is newer than
- * the events that follow it, so each file records the cursor of its path. Confined to the loop.
+ * Finds the files of a tree from listings and a watch, one call at a time. A page of a listing
+ * waits for the events that precede it, so that it hides none of them. Confined to the loop.
  *
  * <p>A consumer may stop after any update and replay the events from its cursor. So a reported
  * cursor follows the {@code OPEN} of each file that its events add, or that file could be missed,
@@ -49,18 +53,31 @@ final class LogTreeTracker {
           ErrorCode.WRONG_CLUSTER,
           ErrorCode.INTERNAL);
 
+  private record PathKey(String path, long fileId) {}
+
   private final AsyncClient client;
   private final EventLoop loop;
   private final UpdateQueue queue;
   private final FollowedLog.Context context;
   private final String rootPath;
   private final Map<Long, FollowedLog> logs = new HashMap<>();
+
+  /** The files that an event or a listing has shown in the tree, and that have not left it. */
+  private final NavigableMap<PathKey, FollowedLog> logsByPath =
+      new TreeMap<>(Comparator.comparing(PathKey::path).thenComparingLong(PathKey::fileId));
+
   private final Queue<ListDirectoryRequest> listings = new ArrayDeque<>();
+
+  /** The answer to the first of {@link #listings}, until {@link #cursor} has reached it. */
+  private @Nullable ListDirectoryResponse pendingPage;
 
   private final RemovedLogs removedLogs;
 
   /** Directories with files that no event names, which may leave before their listing. */
-  private final Set<String> unlistedDirectories = new HashSet<>();
+  private final DirectorySet unlistedDirectories = new DirectorySet();
+
+  /** The last event that has added such a directory. Its files may have changed before it. */
+  private String arrivalCursor = "";
 
   /** Empty if events are missing. */
   private String cursor;
@@ -87,7 +104,7 @@ final class LogTreeTracker {
     removedLogs = new RemovedLogs(client);
     context =
         new FollowedLog.Context(
-            client, queue, new LoopSemaphore(loop, MAX_BACKLOG_FILE_COUNT), logs::remove);
+            client, rootPath, queue, new LoopSemaphore(loop, MAX_BACKLOG_FILE_COUNT), logs::remove);
     cursor = position.getWatchCursor();
     reportedCursor = position.getCursor();
     if (position.isUnlisted()) {
@@ -138,6 +155,16 @@ final class LogTreeTracker {
           .thenCompose(checked -> client.pollEvents(WatchRequest.getDefaultInstance()))
           .thenAccept(response -> startListing(response.getCursor()));
     }
+    ListDirectoryResponse page = pendingPage;
+    if (page != null && cursor.compareTo(page.getWatchCursor()) < 0) {
+      return pollEvents(0)
+          .thenAccept(response -> applyEvents(limitEvents(response, page.getWatchCursor())));
+    }
+    if (page != null) {
+      pendingPage = null;
+      applyListing(listings.remove(), page);
+      return completedFuture(null);
+    }
     ListDirectoryRequest listing = listings.peek();
     if (listing != null) {
       return client
@@ -147,7 +174,7 @@ final class LogTreeTracker {
                   UNLISTABLE_CODES.contains(ChainFsException.from(error).getCode())
                       ? completedFuture(ListDirectoryResponse.getDefaultInstance())
                       : CompletableFuture.failedFuture(error))
-          .thenAccept(page -> applyListing(listings.remove(), page));
+          .thenAccept(response -> pendingPage = response);
     }
     if (removedLogs.isCheckDue()) {
       return removedLogs.checkTrash();
@@ -170,6 +197,21 @@ final class LogTreeTracker {
             .build());
   }
 
+  /** Leaves the events after {@code endCursor} to the next poll. */
+  private static WatchResponse limitEvents(WatchResponse response, String endCursor) {
+    if (response.getCursor().compareTo(endCursor) <= 0) {
+      return response;
+    }
+    return WatchResponse.newBuilder()
+        .addAllEvents(
+            response.getEventsList().stream()
+                .filter(event -> event.getCursor().compareTo(endCursor) <= 0)
+                .toList())
+        .setCursor(endCursor)
+        .setHasMore(true)
+        .build();
+  }
+
   private void startListing(String currentCursor) {
     needsListing = false;
     sweepCursor = currentCursor;
@@ -179,6 +221,9 @@ final class LogTreeTracker {
       unlistedDirectories.clear();
       // Cursors from before a restore do not compare with the new ones.
       logs.values().forEach(FollowedLog::invalidateEvents);
+      logsByPath.clear();
+      arrivalCursor = "";
+      pendingPage = null;
       removedLogs.clearChecks();
     }
     addListing(rootPath);
@@ -199,7 +244,14 @@ final class LogTreeTracker {
     queue.addUpdate(LogUpdate.createForTree(LogUpdate.Type.GAP, path, reason, ""));
   }
 
+  private void setPath(FollowedLog log, String path, String pathCursor) {
+    logsByPath.remove(new PathKey(log.getPath(), log.getFileId()));
+    log.setPath(path, pathCursor);
+    logsByPath.put(new PathKey(path, log.getFileId()), log);
+  }
+
   private void removeLog(FollowedLog log) {
+    logsByPath.remove(new PathKey(log.getPath(), log.getFileId()));
     log.handleRemoval();
     removedLogs.addLog(log);
   }
@@ -236,8 +288,8 @@ final class LogTreeTracker {
       if (entry.getDirectory()) {
         addListing(path);
       } else {
-        FollowedLog log = getOrAddLog(entry.getFileId());
-        log.setPath(path, page.getWatchCursor());
+        FollowedLog log = getOrAddLog(entry.getFileId(), entry.getTruncationCount());
+        setPath(log, path, page.getWatchCursor());
         log.handleChange(
             entry.getSealedLength(),
             entry.getTruncationCount(),
@@ -280,21 +332,27 @@ final class LogTreeTracker {
   }
 
   private void applyFileEvent(NamespaceEvent event) {
-    FollowedLog log = getOrAddLog(event.getFileId());
-    if (!log.isOlderThan(event.getCursor())) {
-      return;
+    EventType type = event.getType();
+    long truncationCount = event.getTruncationCount();
+    // The bytes that a truncation removes were in the tree before its event.
+    FollowedLog log =
+        getOrAddLog(event.getFileId(), truncationCount - (type == EVENT_TRUNCATE ? 1 : 0));
+    if (log.isOlderThan(arrivalCursor) && unlistedDirectories.containsPath(event.getPath())) {
+      log.invalidateEnd();
     }
-    boolean renamed = event.getType() == EVENT_RENAME;
-    log.setPath(renamed ? event.getDestination() : event.getPath(), event.getCursor());
-    if (event.getType() == EVENT_DELETE) {
+    setPath(
+        log, type == EVENT_RENAME ? event.getDestination() : event.getPath(), event.getCursor());
+    if (type == EVENT_DELETE) {
+      log.checkEnd(event.getLength(), truncationCount);
       removeLog(log);
-    } else if (renamed) {
+    } else if (type == EVENT_RENAME) {
+      log.checkEnd(event.getLength(), truncationCount);
       log.continueReading();
-    } else if (event.getType() == EVENT_PERMISSIONS) {
+    } else if (type == EVENT_PERMISSIONS) {
       log.handlePermissionChange();
     } else {
-      boolean closed = event.getType() == EVENT_CLOSE || event.getType() == EVENT_TRUNCATE;
-      log.handleChange(event.getLength(), event.getTruncationCount(), closed, event.getSuspended());
+      boolean closed = type == EVENT_CLOSE || type == EVENT_TRUNCATE || event.getSuspended();
+      log.handleChange(event.getLength(), truncationCount, closed, event.getSuspended());
     }
   }
 
@@ -305,31 +363,28 @@ final class LogTreeTracker {
         String path = restrictToTree(event.getPath());
         addListing(path);
         unlistedDirectories.add(path);
+        arrivalCursor = event.getCursor();
       }
       return;
     }
     String prefix = addSeparator(event.getPath());
-    boolean unlisted =
-        unlistedDirectories.stream()
-            .map(LogTreeTracker::addSeparator)
-            .anyMatch(moved -> moved.startsWith(prefix) || prefix.startsWith(moved));
+    boolean unlisted = unlistedDirectories.overlapsTree(event.getPath());
     if (unlisted && event.getType() == EVENT_DELETE) {
       reportGap(event.getPath(), "a directory has left the tree before its listing");
     } else if (unlisted) {
       unlistedDirectories.add(restrictToTree(event.getDestination()));
     }
-    for (FollowedLog log : List.copyOf(logs.values())) {
-      if (!log.isRemoved()
-          && log.hasPathCursor()
-          && log.isOlderThan(event.getCursor())
-          && log.getPath().startsWith(prefix)) {
-        if (event.getType() == EVENT_DELETE) {
-          removeLog(log);
-        } else {
-          log.setPath(
-              addSeparator(event.getDestination()) + log.getPath().substring(prefix.length()),
-              event.getCursor());
-        }
+    PathKey firstKey = new PathKey(prefix, 0);
+    // '0' follows '/'.
+    PathKey endKey = new PathKey(prefix.substring(0, prefix.length() - 1) + "0", 0);
+    for (FollowedLog log : List.copyOf(logsByPath.subMap(firstKey, endKey).values())) {
+      if (event.getType() == EVENT_DELETE) {
+        removeLog(log);
+      } else {
+        setPath(
+            log,
+            addSeparator(event.getDestination()) + log.getPath().substring(prefix.length()),
+            event.getCursor());
       }
     }
     // The rename may have hidden the directory from a listing.
@@ -343,8 +398,9 @@ final class LogTreeTracker {
     return rootPath.startsWith(addSeparator(path)) ? rootPath : path;
   }
 
-  private FollowedLog getOrAddLog(long fileId) {
-    return logs.computeIfAbsent(fileId, unused -> new FollowedLog(context, fileId));
+  private FollowedLog getOrAddLog(long fileId, long truncationCount) {
+    return logs.computeIfAbsent(
+        fileId, unused -> new FollowedLog(context, fileId, truncationCount));
   }
 
   private static String addSeparator(String path) {

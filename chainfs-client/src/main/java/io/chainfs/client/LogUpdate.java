@@ -28,7 +28,10 @@ public record LogUpdate(
     DATA,
     /** The file is closed at the offset. An append may follow. */
     CLOSE,
-    /** The file was truncated or the metadata was restored, so its data starts again at 0. */
+    /**
+     * The file was truncated or the metadata was restored, so its data starts again at 0. Bytes may
+     * be missing, also if none had been delivered.
+     */
     TRUNCATE,
     /**
      * The file is in the trash. Its position stays, and a restore continues from it. Otherwise a

@@ -1,13 +1,18 @@
 package io.chainfs.client;
 
+import static java.util.Objects.requireNonNull;
+
 import io.chainfs.protocol.Limits;
 import io.chainfs.protocol.message.WatchRequest;
 import io.chainfs.protocol.message.WatchResponse;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
@@ -26,11 +31,11 @@ final class RemovedLogs {
   private final AsyncClient client;
   private final Set<FollowedLog> unchecked = new LinkedHashSet<>();
 
-  /** Whether each file was in the trash, at {@link #checkCursor} or earlier. */
-  private final Map<FollowedLog, Boolean> checked = new LinkedHashMap<>();
+  /** Each file's trash ID, if it was in the trash at {@link #checkCursor} or earlier. */
+  private final Map<FollowedLog, OptionalLong> checked = new LinkedHashMap<>();
 
-  /** In the order of their removal. */
-  private final Set<FollowedLog> trashed = new LinkedHashSet<>();
+  /** With their trash IDs, which give the order of deletion also after a restart. */
+  private final Map<FollowedLog, Long> trashed = new LinkedHashMap<>();
 
   private String checkCursor = "";
   private long lastCheckNanos;
@@ -62,8 +67,8 @@ final class RemovedLogs {
     long nowNanos = client.getEventLoop().nanoTime();
     if (nowNanos - lastCheckNanos > TRASH_CHECK_INTERVAL_NANOS) {
       lastCheckNanos = nowNanos;
-      trashed.removeIf(log -> !log.isRemoved());
-      unchecked.addAll(trashed);
+      trashed.keySet().removeIf(log -> !log.isRemoved());
+      unchecked.addAll(trashed.keySet());
     }
     return !unchecked.isEmpty();
   }
@@ -82,9 +87,9 @@ final class RemovedLogs {
       return;
     }
     checked.forEach(
-        (log, inTrash) -> {
-          if (inTrash && log.isRemoved()) {
-            trashed.add(log);
+        (log, trashId) -> {
+          if (trashId.isPresent() && log.isRemoved()) {
+            trashed.put(log, trashId.getAsLong());
             log.confirmTrash();
           } else {
             trashed.remove(log);
@@ -92,10 +97,14 @@ final class RemovedLogs {
           }
         });
     checked.clear();
-    while (trashed.size() > MAX_TRASHED_FILE_COUNT) {
-      FollowedLog oldest = trashed.iterator().next();
-      trashed.remove(oldest);
-      oldest.confirmRemoval();
+    if (trashed.size() > MAX_TRASHED_FILE_COUNT) {
+      trashed.keySet().removeIf(log -> !log.isRemoved());
+      List<FollowedLog> logs = new ArrayList<>(trashed.keySet());
+      logs.sort(Comparator.comparing(log -> requireNonNull(trashed.get(log))));
+      for (FollowedLog log : logs.subList(0, Math.max(0, logs.size() - MAX_TRASHED_FILE_COUNT))) {
+        trashed.remove(log);
+        log.confirmRemoval();
+      }
     }
   }
 
@@ -103,7 +112,11 @@ final class RemovedLogs {
     Set<Long> trashedIds = Set.copyOf(response.getTrashedFileIdsList());
     for (FollowedLog log : logs) {
       unchecked.remove(log);
-      checked.put(log, trashedIds.contains(log.getFileId()));
+      checked.put(
+          log,
+          trashedIds.contains(log.getFileId())
+              ? OptionalLong.of(response.getTrashIdsByFileIdOrDefault(log.getFileId(), 0))
+              : OptionalLong.empty());
     }
     checkCursor = response.getCursor();
   }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.chainfs.client.AsyncClient;
+import io.chainfs.client.CreateOptions;
 import io.chainfs.client.DirectoryFollower;
 import io.chainfs.client.DirectoryPosition;
 import io.chainfs.client.LogUpdate;
@@ -26,6 +27,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.Set;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -118,6 +120,60 @@ class DirectoryFollowerScenarioTest {
     assertThat(tree.position.getFiles()).isEmpty();
     assertThat(tree.incompleteIds).isEmpty();
     assertThat(tree.gaps).isEmpty();
+  }
+
+  @Test
+  void restartedFollowerDropsTheOldestOfTooManyTrashedFiles() {
+    Tree tree = new Tree(1);
+    long newestId = tree.createFile("/tree/newest/log");
+    tree.closeFile(newestId);
+    for (int batch = 0; batch < 100; batch++) {
+      String prefix = "/tree/expired/" + batch + "-";
+      IntStream.range(0, 100)
+          .mapToObj(
+              index ->
+                  tree.client
+                      .create(prefix + index, CreateOptions.DEFAULT)
+                      .thenCompose(FileWriter::close))
+          .toList()
+          .forEach(tree.simulation::await);
+    }
+    tree.followToEnd();
+    tree.simulation.await(tree.client.moveToTrash("/tree/expired", /* recursive= */ true));
+    tree.followToEnd();
+    tree.stopFollower();
+    tree.simulation.await(tree.client.moveToTrash("/tree/newest/log", /* recursive= */ false));
+    tree.followToEnd();
+
+    assertThat(tree.position.getFiles().size()).isEqualTo(10_000);
+    assertThat(tree.position.getFiles().containsKey(newestId)).isTrue();
+  }
+
+  @Test
+  void unreadableFilesDoNotStopAHealthyLog() {
+    Tree tree = new Tree(1);
+    List<StorageHost> hosts = tree.cluster.getStorageHosts();
+    hosts.subList(3, 6).forEach(StorageHost::crash);
+    tree.simulation.runFor(Duration.ofSeconds(20));
+    for (int index = 0; index < 12; index++) {
+      FileWriter writer =
+          tree.simulation.await(tree.client.create("/tree/" + index, CreateOptions.DEFAULT));
+      tree.simulation.await(ClientHost.writeAll(writer, ByteBuffer.allocate(1 << 20)));
+      tree.simulation.await(writer.close());
+    }
+    hosts.subList(0, 3).forEach(StorageHost::crash);
+    hosts.subList(3, 6).forEach(StorageHost::start);
+    tree.simulation.runFor(Duration.ofSeconds(20));
+    long fileId = tree.createFile("/tree/log");
+
+    for (int record = 0; record < 3; record++) {
+      tree.appendRecord(fileId);
+      long deadlineNanos = tree.simulation.nanoTime() + Duration.ofSeconds(5).toNanos();
+      while (tree.simulation.nanoTime() < deadlineNanos) {
+        tree.pollUpdates(Duration.ofSeconds(1)).forEach(tree::applyUpdate);
+      }
+      assertThat(tree.received).isEqualTo(tree.written);
+    }
   }
 
   @Test

@@ -131,10 +131,12 @@ public final class WatchService {
       if (!request.getPath().isEmpty()) {
         reader.checkAccess(EventReader.createFilter(caller, request), /* mustExist= */ true);
       }
+      Map<Long, Long> trashIds = reader.findTrashIds(request.getTrashQueryFileIdsList());
       return CompletableFuture.completedFuture(
           WatchResponse.newBuilder()
               .setCursor(reader.getCurrentCursor())
-              .addAllTrashedFileIds(reader.selectTrashedFiles(request.getTrashQueryFileIdsList()))
+              .addAllTrashedFileIds(trashIds.keySet())
+              .putAllTrashIdsByFileId(trashIds)
               .build());
     } catch (ChainFsException e) {
       return CompletableFuture.failedFuture(e);

@@ -19,7 +19,9 @@ import io.chainfs.protocol.message.NamespaceEvent;
 import io.chainfs.protocol.message.WatchRequest;
 import io.chainfs.protocol.message.WatchResponse;
 import java.util.HexFormat;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.regex.Pattern;
 
 /**
@@ -68,15 +70,19 @@ public record EventReader(EventLog log, Namespace namespace, Counters counters) 
     }
   }
 
-  public List<Long> selectTrashedFiles(List<Long> fileIds) throws ChainFsException {
+  /** Returns the ID of the trash's entry for each file that is in one. */
+  public Map<Long, Long> findTrashIds(List<Long> fileIds) throws ChainFsException {
     Arguments.checkLimit("the file count", fileIds.size(), Limits.MAX_TRASH_QUERY_FILES);
-    return fileIds.stream()
-        .filter(
-            fileId -> {
-              ResolvedPath resolved = namespace.findPath(fileId);
-              return resolved != null && resolved.isInTrash();
-            })
-        .toList();
+    Map<Long, Long> trashIds = new LinkedHashMap<>();
+    for (long fileId : fileIds) {
+      ResolvedPath resolved = namespace.findPath(fileId);
+      if (resolved != null && resolved.isInTrash()) {
+        // The entry's name is ".trash-ID".
+        String name = resolved.entries().get(1).name();
+        trashIds.put(fileId, Long.parseLong(name.substring(name.indexOf('-') + 1)));
+      }
+    }
+    return trashIds;
   }
 
   public String getCurrentCursor() {
