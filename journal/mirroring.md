@@ -64,3 +64,7 @@ The first sync into an existing directory now checks all directories below it be
 A model tester rolled a source back to a snapshot with equal bytes and other S3 headers. Its mirror kept the old headers, also with `--checksum`. Sync assumed that headers change only with the file ID, but its own rollback sets them in place.
 Listings omit headers, so sync now opens an original whose attributes differ, and `--checksum` compares the headers of both sides (`copiesHeadersThatChangeWithoutTheContent` failed before).
 A change of headers that keeps the bytes, the file ID and both times needs `--checksum`. Hashing the original's tag into the copy's would notice it, but every failback would then read all data again.
+
+## Since 0.6.0
+
+`bugs/mirror-loses-renamed-copies.md` replaces the comparison by two CRCs, the handling of renames and that of headers. `bugs/mirror-lag-understated.md` defines the lag.

@@ -22,6 +22,8 @@ import java.util.List;
  *     still resume
  * @param changeTime that of the last change of content, name or attributes. Below feature level 6,
  *     it is {@code modificationTime}.
+ * @param originId the value by which {@code chainfs sync} finds the original of its copy, or 0
+ * @param headerDigest equal for entries with equal S3 headers; empty without headers or read access
  */
 public record FileStatus(
     String path,
@@ -40,7 +42,49 @@ public record FileStatus(
     long originTag,
     long liveFileId,
     boolean suspended,
-    Instant changeTime) {
+    Instant changeTime,
+    long originId,
+    String headerDigest) {
+  public FileStatus(
+      String path,
+      long fileId,
+      boolean directory,
+      long length,
+      boolean lengthIsLowerBound,
+      boolean open,
+      long blockSize,
+      Instant modificationTime,
+      Instant accessTime,
+      String owner,
+      String group,
+      int mode,
+      long truncationCount,
+      long originTag,
+      long liveFileId,
+      boolean suspended,
+      Instant changeTime) {
+    this(
+        path,
+        fileId,
+        directory,
+        length,
+        lengthIsLowerBound,
+        open,
+        blockSize,
+        modificationTime,
+        accessTime,
+        owner,
+        group,
+        mode,
+        truncationCount,
+        originTag,
+        liveFileId,
+        suspended,
+        changeTime,
+        0,
+        "");
+  }
+
   /** Returns whether the mode gives an ordinary user all bits of {@code access}: 4, 2 and 1. */
   public boolean grantsAccess(String user, List<String> groups, int access) {
     int shift = owner.equals(user) ? 6 : groups.contains(group) ? 3 : 0;

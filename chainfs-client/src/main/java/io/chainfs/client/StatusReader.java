@@ -21,6 +21,7 @@ import io.chainfs.transport.EventLoop;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.HashMap;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -358,6 +359,8 @@ final class StatusReader {
         Instant.ofEpochMilli(
             file.getChangeTimeMillis() == 0
                 ? file.getModificationTimeMillis()
-                : file.getChangeTimeMillis()));
+                : file.getChangeTimeMillis()),
+        file.getOriginId(),
+        HexFormat.of().formatHex(file.getHeaderDigest().toByteArray()));
   }
 }

@@ -6,16 +6,20 @@ import io.chainfs.client.ChainFsOutputStream;
 import io.chainfs.client.CreateOptions;
 import io.chainfs.client.FileAttributes;
 import io.chainfs.client.FileStatus;
+import io.chainfs.client.LengthMode;
 import io.chainfs.client.Precondition;
 import io.chainfs.client.StagedFile;
 import io.chainfs.client.error.LeaseLostException;
 import io.chainfs.client.error.PermissionDeniedException;
 import io.chainfs.protocol.ChainFsException;
+import io.chainfs.protocol.message.ChangeObjectRequest;
 import io.chainfs.protocol.message.ErrorCode;
+import io.chainfs.protocol.message.ObjectAttributes;
+import io.chainfs.protocol.message.ObjectName;
 import java.io.IOException;
-import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The only changes that a sync makes. Each is conditional on the entry that it has examined, and
@@ -67,8 +71,8 @@ final class Destination {
                 .createStaged(copy.path(), createOptions(original).withOverwrite(true)));
   }
 
-  /** Fences the sync that writes {@code copy}, and closes the file. */
-  void recoverFile(FileStatus copy) throws IOException {
+  /** Fences the sync that writes {@code copy}, and returns the status of the closed file. */
+  FileStatus recoverFile(FileStatus copy) throws IOException {
     try {
       mutate(copy.path(), () -> client.resume(copy.path(), WRITER_ID, 0)).close();
     } catch (LeaseLostException e) {
@@ -78,25 +82,80 @@ final class Destination {
               .formatted(copy.path()),
           e);
     }
+    FileStatus recovered = client.getStatus(copy.path(), LengthMode.SEALED);
+    if (recovered.fileId() != copy.fileId() || recovered.open()) {
+      throw FileCopy.createConflictError(copy.path());
+    }
+    return recovered;
+  }
+
+  /** Includes the flushed bytes of an open copy. */
+  long getLength(FileStatus copy) throws IOException {
+    return copy.open() ? client.getStatus(copy.path()).length() : copy.length();
   }
 
   void deleteEntry(FileStatus copy) throws IOException {
     checkTrash(copy.path());
-    mutate(
-        copy.path(),
-        () -> {
-          requireUnchanged(copy).getTrash().delete(copy.path(), true);
-          return true;
-        });
+    RemotePath entry = new RemotePath(client, copy.path());
+    try {
+      requireUnchanged(copy).getTrash().delete(copy.path(), true);
+    } catch (PermissionDeniedException e) {
+      grantOwnerAccess(entry.getParent());
+      entry.visitTree(
+          LengthMode.SEALED,
+          status -> {
+            if (status.directory()) {
+              grantOwnerAccess(status);
+            }
+          });
+      requireUnchanged(copy).getTrash().delete(copy.path(), true);
+    }
   }
 
-  /** Moves a closed file at {@code newPath} to the trash. */
-  void renameFile(FileStatus copy, RemotePath newPath) throws IOException {
-    checkTrash(newPath.path());
+  /** Creates the missing ancestors of {@code newPath}, which must not exist. */
+  void renameEntry(FileStatus copy, RemotePath newPath) throws IOException {
     if (!newPath.getParent().isDirectory()) {
       createDirectory(newPath.getParent().path());
     }
-    requireUnchanged(copy).getTrash().rename(copy.path(), newPath.path());
+    try {
+      requireUnchanged(copy).rename(copy.path(), newPath.path());
+    } catch (PermissionDeniedException e) {
+      RemotePath entry = new RemotePath(client, copy.path());
+      grantOwnerAccess(entry.getParent());
+      grantOwnerAccess(entry);
+      grantOwnerAccess(newPath.getParent());
+      requireUnchanged(copy).rename(copy.path(), newPath.path());
+    }
+  }
+
+  /**
+   * Makes the directory {@code copy} an S3 key with {@code attributes}, or with null a mere prefix.
+   * Returns whether that has changed it.
+   */
+  boolean setDirectoryKey(FileStatus copy, @Nullable ObjectAttributes attributes)
+      throws IOException {
+    RemotePath directory = new RemotePath(client, copy.path());
+    ObjectAttributes expected = attributes;
+    if (expected == null
+        && client.listDirectory(copy.path(), "", 1, LengthMode.SEALED).entries().isEmpty()) {
+      // An empty directory is a key in any case, and deleting that key would delete it.
+      if (client.getObjects().getFile(copy.path()).getObject().getHeadersCount() == 0) {
+        return false;
+      }
+      expected = ObjectAttributes.getDefaultInstance();
+    }
+    ChangeObjectRequest.Builder request =
+        ChangeObjectRequest.newBuilder()
+            .setName(
+                ObjectName.newBuilder()
+                    .setBucket(directory.getParent().path())
+                    .setKey(directory.getName() + "/"))
+            .setChange(ChangeObjectRequest.Change.DELETE_OBJECT);
+    if (expected != null) {
+      request.setChange(ChangeObjectRequest.Change.PUT_DIRECTORY).setAttributes(expected);
+    }
+    mutate(copy.path(), () -> requireUnchanged(copy).getObjects().changeObject(request.build()));
+    return true;
   }
 
   void setAttributes(FileStatus copy, FileAttributes attributes) throws IOException {
@@ -129,16 +188,26 @@ final class Destination {
       return mutation.apply();
     } catch (PermissionDeniedException e) {
       RemotePath entry = new RemotePath(client, path);
-      for (RemotePath candidate : List.of(entry.getParent(), entry)) {
-        Optional<FileStatus> status = candidate.findStatus();
-        if (status.isPresent()) {
-          int access = status.get().directory() ? OWNER_DIRECTORY_ACCESS : OWNER_FILE_ACCESS;
-          if ((status.get().mode() & access) != access) {
-            client.setMode(candidate.path(), status.get().mode() | access);
-          }
-        }
-      }
+      grantOwnerAccess(entry.getParent());
+      grantOwnerAccess(entry);
       return mutation.apply();
+    }
+  }
+
+  /** For an absent path, changes its nearest ancestor that exists. */
+  private void grantOwnerAccess(RemotePath path) throws IOException {
+    Optional<FileStatus> status = path.findStatus();
+    if (status.isPresent()) {
+      grantOwnerAccess(status.get());
+    } else {
+      grantOwnerAccess(path.getParent());
+    }
+  }
+
+  private void grantOwnerAccess(FileStatus entry) throws IOException {
+    int access = entry.directory() ? OWNER_DIRECTORY_ACCESS : OWNER_FILE_ACCESS;
+    if ((entry.mode() & access) != access) {
+      client.setMode(entry.path(), entry.mode() | access);
     }
   }
 }

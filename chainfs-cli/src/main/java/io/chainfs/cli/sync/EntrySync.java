@@ -3,6 +3,7 @@ package io.chainfs.cli.sync;
 import static java.util.Objects.requireNonNull;
 
 import io.chainfs.cli.client.RemotePath;
+import io.chainfs.cli.sync.SourceHistory.Version;
 import io.chainfs.cli.sync.SyncReport.Change;
 import io.chainfs.client.ChainFsInputStream;
 import io.chainfs.client.ChainFsObjects;
@@ -11,10 +12,13 @@ import io.chainfs.client.FileAttributes;
 import io.chainfs.client.FileStatus;
 import io.chainfs.client.LengthMode;
 import io.chainfs.client.StagedFile;
+import io.chainfs.client.error.LeaseLostException;
 import io.chainfs.protocol.ChainFsException;
 import io.chainfs.protocol.message.ErrorCode;
+import io.chainfs.protocol.message.FileInfo;
 import java.io.IOException;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
@@ -35,16 +39,23 @@ final class EntrySync {
 
   private static final Duration READ_ONLY_DIRECTORY_DELAY = Duration.ofMillis(100);
 
+  /** Lets the jobs of a rotation move another copy to a path, before that is copied again. */
+  private static final Duration FREED_PATH_DELAY = Duration.ofMillis(100);
+
   /**
    * What all jobs share.
    *
+   * @param rollback whether the source is a snapshot of the destination
    * @param openOutputs the streams that a signal closes
    */
   record Context(
       RemotePath sourceRoot,
       RemotePath destinationRoot,
       SyncOptions options,
+      boolean rollback,
       SourceHistory history,
+      DestinationState destinationState,
+      DirectoryDeletions deletions,
       JobScheduler scheduler,
       OpenLogs logs,
       Set<ChainFsOutputStream> openOutputs,
@@ -67,30 +78,18 @@ final class EntrySync {
         openOutputs.remove(output);
       }
     }
-
-    /** Stops the log of {@code path}, if there is one, and closes its copy. */
-    void closeLog(String path) throws IOException {
-      Optional<FileCopy> log = logs.findCopy(path);
-      if (log.isPresent()) {
-        logs.stopLog(path);
-        closeOutput(log.get().getOutput());
-      }
-    }
   }
 
   private final Context context;
   private final SyncOptions options;
   private final SourceHistory history;
   private final Destination destination;
+  private final RenameSync renames;
   private final Job job;
   private final RemotePath sourcePath;
   private final RemotePath copyPath;
 
-  /**
-   * Known once the source is open, because listings omit them. S3 changes them by replacing the
-   * file. A sync into the source, such as a rollback, changes them together with the modification
-   * time.
-   */
+  /** Known once the source is open, because a status has only their digest. */
   private @Nullable Map<String, String> objectHeaders;
 
   EntrySync(Context context, Job job) {
@@ -99,6 +98,7 @@ final class EntrySync {
     options = context.options();
     history = context.history();
     destination = new Destination(context.destinationRoot().client());
+    renames = new RenameSync(context, destination, job);
     sourcePath = context.sourceRoot().resolve(job.path());
     copyPath = context.destinationRoot().resolve(job.path());
   }
@@ -106,7 +106,7 @@ final class EntrySync {
   void runJob() throws IOException {
     try {
       if (job.previousPath() != null) {
-        new RenameSync(context, destination, job).moveCopies(job.previousPath());
+        renames.repeatRename(job.previousPath());
       }
       syncEntry();
     } finally {
@@ -130,6 +130,10 @@ final class EntrySync {
     }
   }
 
+  static IOException createDirectoryReplacementError(String path) {
+    return new IOException("replacing the directory %s with a file needs --delete".formatted(path));
+  }
+
   private void syncEntry() throws IOException {
     FileStatus copy = findStatus(copyPath);
     FileStatus original = findStatus(sourcePath);
@@ -139,19 +143,40 @@ final class EntrySync {
         copyFile(original, copy, log.get());
         return;
       }
-      if (!options.delete || !new RenameSync(context, destination, job).submitRename(log.get())) {
-        context.closeLog(job.path());
-        syncEntry();
+      // Below feature level 6, only the log knows the original of its copy.
+      if (copy != null && !copy.directory() && (original != null || options.delete)) {
+        renames.moveFile(copy);
       }
+      closeLog(log.get());
+      syncEntry();
     } else if (original == null) {
       history.checkUnchanged();
-      if (copy != null && options.delete) {
+      if (copy != null && isDeletable(copy)) {
         deleteCopy(copy);
       }
     } else if (original.directory()) {
       syncDirectory(original, copy);
     } else {
       syncFile(original, copy);
+    }
+  }
+
+  private boolean isDeletable(FileStatus copy) {
+    return options.delete || RenameSync.hasTemporaryName(copy);
+  }
+
+  /** This job takes over the flushes that the log may lack. */
+  private void stopLog() {
+    context.scheduler().addChange(job.path(), context.logs().getChangeNanos(job.path()));
+    context.logs().stopLog(job.path());
+  }
+
+  private void closeLog(FileCopy log) throws IOException {
+    stopLog();
+    try {
+      context.closeOutput(log.getOutput());
+    } catch (LeaseLostException e) {
+      // The copy has moved or was deleted, and the job of its new path has taken it over.
     }
   }
 
@@ -180,11 +205,27 @@ final class EntrySync {
         // A sync from another cluster may have taken the destination over.
         history.checkDestination(copy, options.confirmation);
       }
-      syncAttributes(original, copy, history.getDirectoryTag(), job.recursive() && !absent);
+      boolean keyChanged = syncDirectoryKey(original, copy);
+      if (keyChanged && !absent) {
+        context.report().recordChange(Change.ATTRIBUTES, copyPath);
+      }
+      syncAttributes(
+          original, copy, history.getDirectoryTag(), job.recursive() && !absent && !keyChanged);
     }
     if (job.recursive() || absent) {
       compareEntries(!absent);
     }
+  }
+
+  /** Copies what S3 stores for a key with a final slash. Returns whether that has changed. */
+  private boolean syncDirectoryKey(FileStatus original, FileStatus copy) throws IOException {
+    if (original.headerDigest().equals(copy.headerDigest()) || copy.path().equals("/")) {
+      return false;
+    }
+    FileInfo key = sourcePath.client().getObjects().getFile(sourcePath.path());
+    history.checkUnchanged();
+    return options.dryRun
+        || destination.setDirectoryKey(copy, key.hasObject() ? key.getObject() : null);
   }
 
   private void compareEntries(boolean listCopies) throws IOException {
@@ -198,49 +239,72 @@ final class EntrySync {
           FileStatus copy = copies.remove(original.getName());
           if (copy == null
               || !hasEqualContent(original, copy)
-              || !hasEqualAttributes(original, copy)) {
+              || !hasEqualAttributes(original, copy)
+              || !original.headerDigest().equals(copy.headerDigest())
+              || lacksOriginId(original, copy)) {
             submitChild(original.getName(), original.open() ? Job.Pool.LIVE : Job.Pool.SCAN);
           }
         });
     // Each of these jobs looks its name up in the source again.
-    if (options.delete) {
-      copies.keySet().forEach(name -> submitChild(name, Job.Pool.SCAN));
-    }
+    copies.values().stream()
+        .filter(this::isDeletable)
+        .forEach(copy -> submitChild(copy.getName(), Job.Pool.SCAN));
   }
 
   private void submitChild(String name, Job.Pool pool) {
-    context.scheduler().submit(new Job(job.path() + "/" + name, pool, job.changeNanos()));
+    long changeNanos = context.scheduler().getChangeNanos(job.path());
+    context.scheduler().submit(new Job(job.path() + "/" + name, pool, changeNanos));
   }
 
   private void syncFile(FileStatus original, @Nullable FileStatus oldCopy) throws IOException {
     FileStatus copy = oldCopy;
     if (copy != null && hasEqualContent(original, copy)) {
-      if (!hasEqualAttributes(original, copy)) {
+      if (!hasEqualAttributes(original, copy)
+          || !original.headerDigest().equals(copy.headerDigest())) {
         objectHeaders = readHeaders(sourcePath, original);
       }
       syncAttributes(original, copy, copy.originTag(), true);
       return;
     }
+    if (context.rollback() && context.destinationState().isExpired(copyPath, original)) {
+      throw new IOException(
+          "cannot roll back %s: its directory's retention policy would expire it at once; change that policy with 'chainfs retention set'"
+              .formatted(copyPath));
+    }
+    if (copy == null && context.destinationState().isExpired(copyPath, original)) {
+      context.report().recordChange(Change.EXPIRED, copyPath);
+      return;
+    }
     if (copy != null && copy.directory()) {
       history.checkUnchanged();
       if (!options.delete) {
-        throw new IOException(
-            "replacing the directory %s with a file needs --delete".formatted(copyPath));
+        throw createDirectoryReplacementError(copyPath.path());
       }
       deleteCopy(copy);
       copy = null;
+    } else if (copy != null
+        && !options.dryRun
+        && history.getOriginalId(copy) != original.liveFileId()
+        && renames.moveFile(copy)) {
+      context.scheduler().submitAfter(FREED_PATH_DELAY, getRemainingJob(job.pool()));
+      return;
     } else if (copy != null && copy.open() && !options.dryRun) {
       history.checkUnchanged();
-      copy = recoverCopy(copy);
+      copy = destination.recoverFile(copy);
     } else if (copy != null && copy.open()) {
       copy = copyPath.client().getStatus(copyPath.path());
     }
     copyFile(original, copy, null);
   }
 
+  private Job getRemainingJob(Job.Pool pool) {
+    return new Job(job.path(), pool, context.scheduler().getChangeNanos(job.path()));
+  }
+
   /** {@code log} is the running copy of an open log, if there is one. */
   private void copyFile(FileStatus original, @Nullable FileStatus copy, @Nullable FileCopy log)
       throws IOException {
+    long openNanos = System.nanoTime();
     ChainFsInputStream input = FileCopy.openVersion(sourcePath.client(), original);
     objectHeaders = ChainFsObjects.getHeaders(input);
     boolean inputTransferred = false;
@@ -251,21 +315,21 @@ final class EntrySync {
               : copy != null && isTrusted(copy, original) ? copy.length() : 0;
       long flushedLength = input.getLength();
       if (flushedLength - knownLength > MAX_SMALL_TRANSFER_BYTES && job.pool() != Job.Pool.BULK) {
-        context.scheduler().submit(job.withPool(Job.Pool.BULK));
+        context.scheduler().submit(getRemainingJob(Job.Pool.BULK));
         return;
       }
-      boolean sealed = !input.isFileOpen();
+      boolean finished = !input.isWriterUnfinished();
       awaitReplicatedLength(input, flushedLength, REPLICATION_TIMEOUT);
       FileCopy transfer = log;
       if (transfer == null) {
-        transfer = startTransfer(original, copy, input, sealed);
+        transfer = startTransfer(original, copy, input, finished);
       } else {
         history.checkUnchanged();
-        context.logs().stopLog(job.path());
+        stopLog();
       }
       long length = input.getReplicatedLength();
       if (transfer != null) {
-        inputTransferred = runTransfer(original, transfer, input, sealed);
+        inputTransferred = runTransfer(original, transfer, input, finished, openNanos);
       }
       if (length < flushedLength) {
         throw createUnreplicatedError(length, flushedLength);
@@ -279,7 +343,7 @@ final class EntrySync {
 
   /** Makes the copy a prefix of {@code input}. Returns null if that has completed the job. */
   private @Nullable FileCopy startTransfer(
-      FileStatus original, @Nullable FileStatus oldCopy, ChainFsInputStream input, boolean sealed)
+      FileStatus original, @Nullable FileStatus oldCopy, ChainFsInputStream input, boolean finished)
       throws IOException {
     FileStatus copy = oldCopy;
     Change change =
@@ -312,9 +376,13 @@ final class EntrySync {
         copy = transfer.verifyCopy(copyPath.client(), copyPath.path());
       }
     }
-    if (copy.length() == length && (sealed || !options.follow)) {
-      syncAttributes(original, copy, computeTag(original, copy, sealed), contentEqual);
+    if (copy.length() == length && (finished || !options.follow)) {
+      finishCopy(original, copy, input, finished, contentEqual);
       return null;
+    }
+    if (!hasEqualPermissions(original, copy)) {
+      // The new bytes may be more private than those of the copy.
+      syncAttributes(original, copy, copy.originTag(), copy.modificationTime(), false);
     }
     return createTransfer(original, destination.appendFile(copy), copy.truncationCount());
   }
@@ -327,20 +395,25 @@ final class EntrySync {
 
   /** Returns whether the file has become an open log, which owns {@code input}. */
   private boolean runTransfer(
-      FileStatus original, FileCopy transfer, ChainFsInputStream input, boolean sealed)
+      FileStatus original,
+      FileCopy transfer,
+      ChainFsInputStream input,
+      boolean finished,
+      long openNanos)
       throws IOException {
     ChainFsOutputStream output = transfer.getOutput();
     boolean following = false;
     try {
       transfer.copyBytes(input, input.getReplicatedLength());
-      if (options.follow && !sealed) {
+      if (options.follow && !finished) {
         output.flush();
         FileStatus copy = copyPath.client().getStatus(copyPath.path(), LengthMode.SEALED);
         if (!transfer.isCurrentCopy(original, copy)) {
           throw FileCopy.createConflictError(copyPath.path());
         }
-        syncAttributes(original, copy, copy.originTag(), false);
-        context.logs().startLog(job.path(), transfer, input);
+        syncAttributes(
+            original, copy, history.computeUnsealedTag(new Version(original), copy), false);
+        context.logs().startLog(job.path(), transfer, input, openNanos);
         following = true;
         return true;
       }
@@ -350,8 +423,30 @@ final class EntrySync {
       }
     }
     FileStatus copy = transfer.verifyCopy(copyPath.client(), copyPath.path());
-    syncAttributes(original, copy, computeTag(original, copy, sealed), false);
+    finishCopy(original, copy, input, finished, false);
     return false;
+  }
+
+  /** Sets the attributes of a closed copy. */
+  private void finishCopy(
+      FileStatus original,
+      FileStatus copy,
+      ChainFsInputStream input,
+      boolean finished,
+      boolean reportChange)
+      throws IOException {
+    Version version = new Version(original);
+    long tag =
+        (finished && !ChainFsObjects.getFile(input).getHasOpenExtents())
+            ? history.computeFileTag(version, copy)
+            : history.computeUnsealedTag(version, copy);
+    if (finished && !original.open() && original.length() == copy.length()) {
+      syncAttributes(original, copy, tag, reportChange);
+    } else {
+      // No flush advances the original's time, and only its writer protects it from retention.
+      Instant now = context.destinationState().readTime();
+      syncAttributes(original, copy, tag, now, /* reportChange= */ false);
+    }
   }
 
   private boolean isPrefix(FileStatus copy, FileStatus original, ChainFsInputStream input)
@@ -367,7 +462,10 @@ final class EntrySync {
       return true;
     }
     try (ChainFsInputStream copyInput = FileCopy.openVersion(copyPath.client(), copy)) {
-      return copyInput.getChecksums(0, copy.length()).equals(input.getChecksums(0, copy.length()));
+      // A writer can choose content with given CRCs, so they only detect the loss of an open block.
+      return (!options.checksum && history.isCopyOf(copy, new Version(original)))
+          ? copyInput.getChecksums(0, copy.length()).equals(input.getChecksums(0, copy.length()))
+          : FileCopy.hasEqualBytes(copyInput, input, copy.length());
     }
   }
 
@@ -391,29 +489,21 @@ final class EntrySync {
             .formatted(sourcePath, length, replicatedLength));
   }
 
-  private FileStatus recoverCopy(FileStatus copy) throws IOException {
-    destination.recoverFile(copy);
-    FileStatus recovered = copyPath.client().getStatus(copyPath.path(), LengthMode.SEALED);
-    if (recovered.fileId() != copy.fileId() || recovered.open()) {
-      throw FileCopy.createConflictError(copyPath.path());
-    }
-    return recovered;
-  }
-
   private void deleteCopy(FileStatus copy) throws IOException {
-    if (!options.dryRun) {
-      destination.deleteEntry(copy.open() ? recoverCopy(copy) : copy);
+    if (options.dryRun) {
+      context.report().recordChange(Change.DELETE, copyPath);
+    } else {
+      renames.removeEntry(copy);
     }
-    context.report().recordChange(Change.DELETE, copyPath);
-  }
-
-  /** The bytes of an open block get no tag, because the loss of its nodes could discard them. */
-  private long computeTag(FileStatus original, FileStatus copy, boolean sealed) {
-    return sealed ? history.computeFileTag(original, copy.length(), copy.truncationCount()) : 0;
   }
 
   private boolean isTrusted(FileStatus copy, FileStatus original) {
-    return !options.checksum && history.isVerifiedPrefix(copy, original);
+    return !options.checksum && history.isVerifiedPrefix(copy, new Version(original));
+  }
+
+  private boolean lacksOriginId(FileStatus original, FileStatus copy) {
+    return context.destinationState().storesOriginIds()
+        && history.getOriginalId(copy) != original.liveFileId();
   }
 
   private boolean hasEqualContent(FileStatus original, FileStatus copy) {
@@ -423,19 +513,31 @@ final class EntrySync {
         && isTrusted(copy, original);
   }
 
+  /** With another group than its original, a copy grants only what both classes of users had. */
+  private int computeMode(FileStatus original, FileStatus copy) {
+    int mode = original.mode();
+    int commonAccess = (mode >> 3) & (mode & 07);
+    return (options.noOwner && !original.group().equals(copy.group()))
+        ? (mode & ~077) | (commonAccess << 3) | commonAccess
+        : mode;
+  }
+
   private boolean hasEqualAttributes(FileStatus original, FileStatus copy) {
-    return original.mode() == copy.mode()
+    return hasEqualPermissions(original, copy)
         && original.modificationTime().equals(copy.modificationTime())
-        && original.accessTime().equals(copy.accessTime())
+        && original.accessTime().equals(copy.accessTime());
+  }
+
+  private boolean hasEqualPermissions(FileStatus original, FileStatus copy) {
+    return computeMode(original, copy) == copy.mode()
         && (options.noOwner
             || (original.owner().equals(copy.owner()) && original.group().equals(copy.group())));
   }
 
-  /** Only {@code --checksum} pays for opening a copy whose attributes are equal. */
-  private boolean hasOutdatedHeaders(FileStatus copy) throws IOException {
-    return options.checksum
-        && objectHeaders != null
-        && !copy.open()
+  /** A cluster of release 0.5.0 reports no digests, so {@code --checksum} does not trust them. */
+  private boolean hasOutdatedHeaders(FileStatus original, FileStatus copy) throws IOException {
+    return objectHeaders != null
+        && (options.checksum || !original.headerDigest().equals(copy.headerDigest()))
         && !objectHeaders.equals(readHeaders(copyPath, copy));
   }
 
@@ -448,8 +550,21 @@ final class EntrySync {
 
   private void syncAttributes(FileStatus original, FileStatus copy, long tag, boolean reportChange)
       throws IOException {
-    boolean equal = hasEqualAttributes(original, copy) && !hasOutdatedHeaders(copy);
-    if (equal && copy.originTag() == tag) {
+    syncAttributes(original, copy, tag, original.modificationTime(), reportChange);
+  }
+
+  private void syncAttributes(
+      FileStatus original,
+      FileStatus copy,
+      long tag,
+      Instant modificationTime,
+      boolean reportChange)
+      throws IOException {
+    boolean equal =
+        hasEqualAttributes(original, copy)
+            && modificationTime.equals(copy.modificationTime())
+            && !hasOutdatedHeaders(original, copy);
+    if (equal && copy.originTag() == tag && !lacksOriginId(original, copy)) {
       return;
     }
     history.checkUnchanged();
@@ -459,11 +574,12 @@ final class EntrySync {
           new FileAttributes(
               options.noOwner ? null : original.owner(),
               options.noOwner ? null : original.group(),
-              original.mode(),
-              original.modificationTime(),
+              computeMode(original, copy),
+              modificationTime,
               original.accessTime(),
               tag,
-              objectHeaders));
+              objectHeaders,
+              lacksOriginId(original, copy) ? history.computeOriginId(original) : null));
     }
     if (reportChange && !equal) {
       context.report().recordChange(Change.ATTRIBUTES, copyPath);

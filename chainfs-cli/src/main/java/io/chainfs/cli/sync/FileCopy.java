@@ -13,6 +13,7 @@ import io.chainfs.protocol.ChainFsException;
 import io.chainfs.protocol.message.ErrorCode;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.concurrent.CompletableFuture;
 import java.util.zip.CRC32C;
 import java.util.zip.CheckedOutputStream;
@@ -22,6 +23,8 @@ import java.util.zip.CheckedOutputStream;
  * time may use it.
  */
 final class FileCopy {
+  private static final int COMPARISON_BYTES = 256 << 10;
+
   private final FileStatus original;
   private final ChainFsOutputStream output;
   private final SyncReport report;
@@ -128,6 +131,25 @@ final class FileCopy {
       }
     }
     return copy;
+  }
+
+  /** Compares the first {@code byteCount} bytes of both streams. */
+  static boolean hasEqualBytes(ChainFsInputStream first, ChainFsInputStream second, long byteCount)
+      throws IOException {
+    first.seek(0);
+    second.seek(0);
+    try {
+      for (long offset = 0; offset < byteCount; offset += COMPARISON_BYTES) {
+        int length = (int) Math.min(COMPARISON_BYTES, byteCount - offset);
+        if (!Arrays.equals(first.readNBytes(length), second.readNBytes(length))) {
+          return false;
+        }
+      }
+      return true;
+    } finally {
+      first.releaseBuffers();
+      second.releaseBuffers();
+    }
   }
 
   /**

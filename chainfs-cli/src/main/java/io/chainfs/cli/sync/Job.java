@@ -8,7 +8,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param path relative to the roots: empty, or with a leading slash
  * @param recursive whether the entries of a directory are compared too
- * @param changeNanos when the source may have changed, or {@link #NO_CHANGE}
+ * @param changeNanos the destination may lack the entry's changes since this time; or {@link
+ *     #NO_CHANGE} or {@link #UNKNOWN_CHANGE}
  * @param previousPath where the source's entry was before a rename
  */
 record Job(
@@ -19,6 +20,9 @@ record Job(
     @Nullable String previousPath) {
   /** The {@code changeNanos} of a precautionary job, which adds nothing to the lag. */
   static final long NO_CHANGE = Long.MAX_VALUE;
+
+  /** The {@code changeNanos} of a job whose entry may lack changes of any age. */
+  static final long UNKNOWN_CHANGE = Long.MIN_VALUE;
 
   /** Separate threads keep a backlog from delaying the open logs. */
   enum Pool {
@@ -38,10 +42,6 @@ record Job(
 
   Job(String path, Pool pool, long changeNanos) {
     this(path, pool, true, changeNanos, null);
-  }
-
-  Job withPool(Pool newPool) {
-    return new Job(path, newPool, recursive, changeNanos, null);
   }
 
   Job merge(Job other) {

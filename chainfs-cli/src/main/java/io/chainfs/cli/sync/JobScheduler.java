@@ -65,6 +65,7 @@ final class JobScheduler implements Closeable {
   private final Set<Task> unfinishedTasks = new HashSet<>();
   private final Map<String, Task> delayedTasks = new HashMap<>();
   private final Map<String, Task> queuedTasks = new HashMap<>();
+  private final NavigableMap<String, Task> runningTasks = new TreeMap<>();
   private final NavigableMap<String, CompletableFuture<Void>> lastCompletions = new TreeMap<>();
   private final Map<String, Integer> failureCounts = new HashMap<>();
   private final Set<String> reportedPaths = new HashSet<>();
@@ -124,6 +125,22 @@ final class JobScheduler implements Closeable {
   synchronized boolean hasJobsBelow(String path) {
     String next = lastCompletions.ceilingKey(path + "/");
     return next != null && next.startsWith(path + "/");
+  }
+
+  synchronized List<String> listRunningPathsBelow(String path) {
+    // '0' follows '/'.
+    return List.copyOf(runningTasks.subMap(path + "/", path + "0").keySet());
+  }
+
+  /** Returns the {@link Job#changeNanos} of the running job of {@code path}. */
+  synchronized long getChangeNanos(String path) {
+    return requireNonNull(runningTasks.get(path)).job.changeNanos();
+  }
+
+  /** Makes the running job of {@code path}, and its retries, cover the changes since then. */
+  synchronized void addChange(String path, long changeNanos) {
+    Task task = requireNonNull(runningTasks.get(path));
+    task.job = task.job.merge(new Job(path, task.job.pool(), false, changeNanos, null));
   }
 
   /** Returns whether jobs wait for a thread of {@link Job.Pool#SCAN}. */
@@ -186,6 +203,7 @@ final class JobScheduler implements Closeable {
       }
       job = task.job;
       queuedTasks.remove(job.path(), task);
+      runningTasks.put(job.path(), task);
     }
     Throwable failure = null;
     try {
@@ -198,8 +216,9 @@ final class JobScheduler implements Closeable {
         failureCounts.remove(job.path());
         reportedPaths.remove(job.path());
       } else if (!closed) {
-        handleFailure(job, failure);
+        handleFailure(task.job, failure);
       }
+      runningTasks.remove(job.path());
       paths.forEach(path -> lastCompletions.remove(path, completion));
       unfinishedTasks.remove(task);
       if (unfinishedTasks.isEmpty() || fatalError != null) {

@@ -44,9 +44,9 @@ final class OpenLogs {
     this.jobSubmitter = jobSubmitter;
   }
 
-  /** Takes the ownership of {@code input}. */
-  void startLog(String path, FileCopy copy, ChainFsInputStream input) {
-    Log log = new Log(path, copy, input);
+  /** Takes the ownership of {@code input}, whose opening started at {@code openNanos}. */
+  void startLog(String path, FileCopy copy, ChainFsInputStream input, long openNanos) {
+    Log log = new Log(path, copy, input, openNanos);
     logs.put(path, log);
     logCount.incrementAndGet();
     log.awaitIncrement();
@@ -54,6 +54,12 @@ final class OpenLogs {
 
   Optional<FileCopy> findCopy(String path) {
     return Optional.ofNullable(logs.get(path)).map(log -> log.copy);
+  }
+
+  /** Returns the earliest time of a flush that the log of {@code path} may lack. */
+  long getChangeNanos(String path) {
+    Log log = logs.get(path);
+    return log == null ? Job.NO_CHANGE : log.getChangeNanos();
   }
 
   /** Returns once the log no longer uses its copy, which stays open. */
@@ -84,18 +90,23 @@ final class OpenLogs {
     final String path;
     final FileCopy copy;
     final ChainFsInputStream input;
+    private final long openNanos;
+    private final long startNanos = System.nanoTime();
     private CompletableFuture<?> increment = completedFuture(null);
     private boolean stopped;
 
-    Log(String path, FileCopy copy, ChainFsInputStream input) {
+    Log(String path, FileCopy copy, ChainFsInputStream input, long openNanos) {
       this.path = path;
       this.copy = copy;
       this.input = input;
+      this.openNanos = openNanos;
     }
 
     /** The log awaits an offset only after it has flushed the copy up to that offset. */
     long getChangeNanos() {
-      return System.nanoTime() - input.getFollowerLag().toNanos();
+      long caughtUpNanos = System.nanoTime() - input.getFollowerLag().toNanos();
+      // Until a poll has answered, the stream counts from the end of its opening.
+      return caughtUpNanos > startNanos ? caughtUpNanos : openNanos;
     }
 
     synchronized void awaitIncrement() {

@@ -1,89 +1,273 @@
 package io.chainfs.cli.sync;
 
 import io.chainfs.cli.client.RemotePath;
+import io.chainfs.cli.support.IoConsumer;
+import io.chainfs.cli.sync.SourceHistory.Version;
 import io.chainfs.cli.sync.SyncReport.Change;
-import io.chainfs.client.ChainFsInputStream;
 import io.chainfs.client.FileStatus;
 import io.chainfs.client.LengthMode;
 import io.chainfs.client.error.PathNotFoundException;
-import io.chainfs.client.error.PermissionDeniedException;
 import io.chainfs.protocol.ChainFsException;
+import io.chainfs.protocol.message.FileInfo;
 import java.io.IOException;
-import java.util.Optional;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Repeats a rename in the destination, so that a rotated log is not copied again. The event is only
- * a hint: a file moves if it is provably a prefix of the source's file at the new path.
+ * Keeps the copy of a renamed file. Before a copy is deleted or replaced, the source is asked for
+ * the present path of its original, and the copy moves there. A rename's event only starts that
+ * earlier. A moved copy is not trusted: the job of its new path verifies it.
  */
 record RenameSync(EntrySync.Context context, Destination destination, Job job) {
   private static final Logger LOGGER = LoggerFactory.getLogger(RenameSync.class);
+  private static final String TEMPORARY_PREFIX = ".chainfs-sync-";
+  private static final int MAX_LOOKUP_COUNT = 256;
 
-  /**
-   * A job can notice that a log has left its path before the event arrives. Returns true if the log
-   * is elsewhere in the tree; {@code job} is then repeated after the rename.
-   */
-  boolean submitRename(FileCopy log) throws IOException {
-    String newPath;
-    try (ChainFsInputStream input = context.sourceRoot().client().open(log.getOriginalFileId())) {
-      newPath = context.getRelativePath(input.getPath());
-    } catch (PathNotFoundException | PermissionDeniedException e) {
+  /** {@code path} is the relative path that the original of {@code copy} has now. */
+  private record Move(FileStatus copy, String path, Version original) {}
+
+  /** Returns whether {@code copy} was renamed because another copy needed its path. */
+  static boolean hasTemporaryName(FileStatus copy) {
+    return copy.getName().equals(TEMPORARY_PREFIX + copy.fileId());
+  }
+
+  /** Repeats the rename of {@code oldPath} to the job's path, as far as it still applies. */
+  void repeatRename(String oldPath) throws IOException {
+    try {
+      FileStatus copy = EntrySync.findStatus(context.destinationRoot().resolve(oldPath));
+      if (copy == null) {
+        return;
+      }
+      // Without --delete, a copy loses its old name only to another file.
+      boolean losesPath =
+          context.options().delete
+              || (!copy.directory()
+                  && EntrySync.findStatus(context.sourceRoot().resolve(oldPath)) != null);
+      if (losesPath && !(copy.directory() && renameDirectory(copy))) {
+        visitMoves(copy, job.path(), this::moveCopy);
+      }
+    } catch (ChainFsException e) {
+      LOGGER.debug("The job of oldPath={} repeats the rename", oldPath, e);
+    }
+  }
+
+  /** Returns whether the file {@code copy} has moved to the present path of its original. */
+  boolean moveFile(FileStatus copy) throws IOException {
+    for (Move move : findMoves(List.of(copy))) {
+      if (moveCopy(move)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Frees the path of {@code copy}. Only what has no original in the source goes to the trash. */
+  void removeEntry(FileStatus copy) throws IOException {
+    if (copy.directory()) {
+      try (DirectoryDeletions.Deletion deletion = context.deletions().startDeletion(copy.path())) {
+        visitMoves(copy, null, this::moveCopy);
+        context.history().checkUnchanged();
+        deletion.finishDeletion(() -> deleteEntry(copy));
+      }
+    } else if (!moveFile(copy)) {
+      context.history().checkUnchanged();
+      deleteEntry(copy);
+    }
+  }
+
+  private boolean renameDirectory(FileStatus copy) throws IOException {
+    RemotePath target = context.destinationRoot().resolve(job.path());
+    FileStatus original = EntrySync.findStatus(context.sourceRoot().resolve(job.path()));
+    if (original == null
+        || context.history().getOriginalId(copy) != original.liveFileId()
+        || (target.path() + "/").startsWith(copy.path() + "/")
+        || findObstacle(target) != null) {
       return false;
     }
-    if (newPath.isEmpty() || newPath.equals(job.path())) {
-      return false;
-    }
-    context
-        .scheduler()
-        .submit(new Job(newPath, Job.Pool.LIVE, true, job.changeNanos(), job.path()));
-    context.scheduler().submit(job.withPool(Job.Pool.LIVE));
+    renameEntry(copy, target);
     return true;
   }
 
-  /** The job is ordered with the other jobs of {@code oldPath}. */
-  void moveCopies(String oldPath) throws IOException {
-    String newPath = job.path();
-    RemotePath oldRoot = context.destinationRoot().resolve(oldPath);
+  /** {@code renamedPath} is where an event has moved {@code root}, if one has. */
+  private void visitMoves(FileStatus root, @Nullable String renamedPath, IoConsumer<Move> visitor)
+      throws IOException {
+    List<FileStatus> copies = new ArrayList<>();
+    IoConsumer<FileStatus> collector =
+        copy -> {
+          if (!copy.directory()) {
+            copies.add(copy);
+          }
+          if (copies.size() == MAX_LOOKUP_COUNT) {
+            visitBatch(root, renamedPath, copies, visitor);
+          }
+        };
+    if (root.directory()) {
+      new RemotePath(context.destinationRoot().client(), root.path())
+          .visitTree(LengthMode.SEALED, collector);
+    } else {
+      copies.add(root);
+    }
+    visitBatch(root, renamedPath, copies, visitor);
+  }
+
+  /** Clears {@code copies}. */
+  private void visitBatch(
+      FileStatus root,
+      @Nullable String renamedPath,
+      List<FileStatus> copies,
+      IoConsumer<Move> visitor)
+      throws IOException {
+    Set<Long> movedIds = new HashSet<>();
     try {
-      Optional<FileCopy> log = context.logs().findCopy(oldPath);
-      if (log.isPresent()) {
-        moveLog(log.get(), oldPath, newPath);
-      } else {
-        oldRoot.visitTree(
-            LengthMode.SEALED,
-            copy -> moveFile(copy, newPath + copy.path().substring(oldRoot.path().length())));
+      for (Move move : findMoves(copies)) {
+        visitor.accept(move);
+        movedIds.add(move.copy().fileId());
       }
-    } catch (ChainFsException e) {
-      LOGGER.debug("The files of {} are copied instead of renamed", oldRoot, e);
-      context.closeLog(oldPath);
+      // A destination below feature level 6 stores no origin IDs.
+      for (FileStatus copy : copies) {
+        if (renamedPath != null && !movedIds.contains(copy.fileId())) {
+          String path = renamedPath + copy.path().substring(root.path().length());
+          FileStatus original = EntrySync.findStatus(context.sourceRoot().resolve(path));
+          if (original != null && context.history().isCopyOf(copy, new Version(original))) {
+            visitor.accept(new Move(copy, path, new Version(original)));
+          }
+        }
+      }
+    } catch (PathNotFoundException e) {
+      // A walk would ignore this error, and its directory would be deleted with the copy.
+      throw FileCopy.createConflictError(root.path());
     }
+    copies.clear();
   }
 
-  private void moveLog(FileCopy log, String oldPath, String newPath) throws IOException {
-    RemotePath copyPath = context.destinationRoot().resolve(oldPath);
-    FileStatus copy = EntrySync.findStatus(copyPath);
-    FileStatus original = EntrySync.findStatus(context.sourceRoot().resolve(newPath));
-    context.closeLog(oldPath);
-    if (copy != null && original != null && log.isCurrentCopy(original, copy)) {
-      renameCopy(log.verifyCopy(copyPath.client(), copyPath.path()), newPath);
+  /** Omits the copies whose originals are unknown, outside the tree, or at the same path. */
+  private List<Move> findMoves(List<FileStatus> copies) throws IOException {
+    if (context.rollback()) {
+      // The snapshot keeps every byte, and a moved file could come under another retention policy.
+      return List.of();
     }
+    List<Long> originalIds = copies.stream().map(this::getOriginalId).toList();
+    Map<Long, FileInfo> originals = context.history().findOriginals(originalIds);
+    List<Move> moves = new ArrayList<>();
+    for (int index = 0; index < copies.size(); index++) {
+      FileInfo original = originals.get(originalIds.get(index));
+      String path = original == null ? "" : context.getRelativePath(original.getPath());
+      if (original != null && !path.isEmpty() && !path.equals(getPath(copies.get(index)))) {
+        Version version = new Version(originalIds.get(index), original.getTruncationCount());
+        moves.add(new Move(copies.get(index), path, version));
+      }
+    }
+    return moves;
   }
 
-  private void moveFile(FileStatus copy, String newPath) throws IOException {
-    FileStatus original = EntrySync.findStatus(context.sourceRoot().resolve(newPath));
-    if (original != null && context.history().isVerifiedPrefix(copy, original)) {
-      renameCopy(copy, newPath);
-    }
+  /** Returns 0 if the original is unknown. */
+  private long getOriginalId(FileStatus copy) {
+    return context
+        .logs()
+        .findCopy(getPath(copy))
+        .filter(log -> log.getOutput().getFileId() == copy.fileId())
+        .map(FileCopy::getOriginalFileId)
+        .orElseGet(() -> context.history().getOriginalId(copy));
   }
 
-  private void renameCopy(FileStatus copy, String newPath) throws IOException {
-    RemotePath target = context.destinationRoot().resolve(newPath);
+  private String getPath(FileStatus copy) {
+    String root = context.destinationRoot().path();
+    return copy.path().substring(root.equals("/") ? 0 : root.length());
+  }
+
+  /** Returns false if the new path already has a copy that is at least as complete. */
+  private boolean moveCopy(Move move) throws IOException {
+    RemotePath target = context.destinationRoot().resolve(move.path());
+    FileStatus obstacle = findObstacle(target);
+    if (obstacle != null && isSuccessor(obstacle, move)) {
+      return false;
+    }
+    String temporaryPath = null;
+    try {
+      if (obstacle != null) {
+        temporaryPath = removeObstacle(obstacle, move);
+      }
+      renameEntry(move.copy(), target);
+    } finally {
+      submitJob(move.path());
+      if (temporaryPath != null) {
+        submitJob(temporaryPath);
+      }
+    }
+    return true;
+  }
+
+  /** Returns the entry at {@code target}, or the file that has the path of an ancestor. */
+  private @Nullable FileStatus findObstacle(RemotePath target) throws IOException {
+    FileStatus entry = EntrySync.findStatus(target);
+    for (RemotePath ancestor = target; entry == null; ) {
+      ancestor = ancestor.getParent();
+      entry = EntrySync.findStatus(ancestor);
+      if (entry != null && entry.directory()) {
+        return null;
+      }
+    }
+    return entry;
+  }
+
+  private boolean isSuccessor(FileStatus other, Move move) throws IOException {
+    boolean otherCurrent = context.history().isCopyOf(other, move.original());
+    if (!getPath(other).equals(move.path())
+        || (!otherCurrent && getOriginalId(other) != move.original().fileId())) {
+      return false;
+    }
+    return otherCurrent == context.history().isCopyOf(move.copy(), move.original())
+        ? destination.getLength(other) >= destination.getLength(move.copy())
+        : otherCurrent;
+  }
+
+  /** Returns the temporary path that {@code obstacle} has got if it is still needed, or null. */
+  private @Nullable String removeObstacle(FileStatus obstacle, Move move) throws IOException {
+    // The obstacle is newer than the lookup, so it may be the right copy by now.
+    FileStatus original = EntrySync.findStatus(context.sourceRoot().resolve(move.path()));
+    if (original == null || original.liveFileId() != move.original().fileId()) {
+      throw FileCopy.createConflictError(obstacle.path());
+    }
+    if (obstacle.directory() && !context.options().delete) {
+      throw EntrySync.createDirectoryReplacementError(obstacle.path());
+    }
+    String path = getPath(obstacle);
+    try (DirectoryDeletions.Deletion deletion =
+        context.deletions().startDeletion(obstacle.path())) {
+      AtomicBoolean needed = new AtomicBoolean();
+      visitMoves(obstacle, null, other -> needed.set(true));
+      context.history().checkUnchanged();
+      if (!needed.get()) {
+        deletion.finishDeletion(() -> deleteEntry(obstacle));
+        return null;
+      }
+    }
+    String temporaryPath =
+        path.substring(0, path.lastIndexOf('/') + 1) + TEMPORARY_PREFIX + obstacle.fileId();
+    renameEntry(obstacle, context.destinationRoot().resolve(temporaryPath));
+    return temporaryPath;
+  }
+
+  private void renameEntry(FileStatus copy, RemotePath target) throws IOException {
     context.history().checkUnchanged();
-    if (newPath.equals(job.path())) {
-      context.closeLog(newPath);
-    }
-    destination.renameFile(copy, target);
+    context.deletions().runRename(target.path(), () -> destination.renameEntry(copy, target));
     context.report().recordChange(Change.RENAME, target);
+  }
+
+  private void deleteEntry(FileStatus copy) throws IOException {
+    destination.deleteEntry(copy.open() ? destination.recoverFile(copy) : copy);
+    context.report().recordChange(Change.DELETE, copy.path());
+  }
+
+  private void submitJob(String path) {
+    long changeNanos = context.scheduler().getChangeNanos(job.path());
+    context.scheduler().submit(new Job(path, Job.Pool.LIVE, changeNanos));
   }
 }

@@ -3,10 +3,15 @@ package io.chainfs.cli.sync;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.chainfs.cli.client.RemotePath;
+import io.chainfs.client.FileHandle;
 import io.chainfs.client.FileStatus;
 import io.chainfs.client.LengthMode;
+import io.chainfs.protocol.message.FileInfo;
 import java.io.IOException;
 import java.nio.file.NotDirectoryException;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
@@ -25,9 +30,20 @@ final class SourceHistory {
     }
   }
 
+  /** One file of the live tree between two truncations, during which it only grows. */
+  record Version(long fileId, long truncationCount) {
+    Version(FileStatus original) {
+      this(original.liveFileId(), original.truncationCount());
+    }
+  }
+
   private final RemotePath liveRoot;
   private final RemotePath copiedRoot;
   private final long copiedRootId;
+
+  /** What a snapshot adds to the live IDs of its files, unless a restore lies between them. */
+  private final long fileIdOffset;
+
   private final String clusterUuid;
   private final long directoryTag;
 
@@ -37,7 +53,9 @@ final class SourceHistory {
     this.copiedRoot = copiedRoot;
     clusterUuid = liveRoot.client().getAdmin().getClusterSummary().getClusterUuid();
     directoryTag = readDirectoryTag();
-    copiedRootId = getDirectoryStatus(copiedRoot).fileId();
+    FileStatus root = getDirectoryStatus(copiedRoot);
+    copiedRootId = root.fileId();
+    fileIdOffset = root.fileId() - root.liveFileId();
   }
 
   long getDirectoryTag() {
@@ -45,22 +63,63 @@ final class SourceHistory {
   }
 
   /** Returns the tag of a copy whose bytes are verified to be sealed bytes of {@code original}. */
-  long computeFileTag(FileStatus original, long copyLength, long copyTruncationCount) {
+  long computeFileTag(Version original, FileStatus copy) {
+    return computeFileTag(original, Long.toString(copy.length()), copy);
+  }
+
+  /**
+   * Returns the tag of a copy that has received only bytes of {@code original}, some of them from
+   * an open block. The loss of that block's nodes can discard them.
+   */
+  long computeUnsealedTag(Version original, FileStatus copy) {
+    return computeFileTag(original, "unsealed", copy);
+  }
+
+  private long computeFileTag(Version original, String extent, FileStatus copy) {
     return computeTag(
-        original.liveFileId()
+        original.fileId()
             + " "
             + original.truncationCount()
             + " "
-            + copyLength
+            + extent
             + " "
-            + copyTruncationCount);
+            + copy.truncationCount());
   }
 
   /** Returns whether the tag of {@code copy} proves that it is a prefix of {@code original}. */
-  boolean isVerifiedPrefix(FileStatus copy, FileStatus original) {
+  boolean isVerifiedPrefix(FileStatus copy, Version original) {
+    return !copy.directory() && !copy.open() && copy.originTag() == computeFileTag(original, copy);
+  }
+
+  /** Returns whether {@code copy} has either tag of {@code original}. */
+  boolean isCopyOf(FileStatus copy, Version original) {
     return !copy.directory()
-        && !copy.open()
-        && copy.originTag() == computeFileTag(original, copy.length(), copy.truncationCount());
+        && (copy.originTag() == computeFileTag(original, copy)
+            || copy.originTag() == computeUnsealedTag(original, copy));
+  }
+
+  /** The origin ID of another history decodes to the ID of no file. */
+  long computeOriginId(FileStatus original) {
+    return original.liveFileId() ^ directoryTag;
+  }
+
+  /** Returns the live ID of the original of {@code copy}, or 0 if that was not recorded. */
+  long getOriginalId(FileStatus copy) {
+    return copy.originId() == 0 ? 0 : copy.originId() ^ directoryTag;
+  }
+
+  /** Returns the files that exist and are readable, by their live IDs. */
+  Map<Long, FileInfo> findOriginals(List<Long> liveFileIds) throws IOException {
+    List<FileHandle> handles =
+        liveFileIds.stream()
+            .filter(fileId -> fileId != 0)
+            .map(fileId -> new FileHandle(fileId + fileIdOffset, copiedRoot.path()))
+            .toList();
+    Map<Long, FileInfo> originals = new HashMap<>();
+    for (FileInfo file : copiedRoot.client().getObjects().findFiles(handles)) {
+      originals.put(file.getLiveFileId() == 0 ? file.getFileId() : file.getLiveFileId(), file);
+    }
+    return originals;
   }
 
   /** Refuses a destination that mirrors another history, unless an operator has named this one. */

@@ -20,7 +20,7 @@ final class SyncOptions {
 
   @Option(
       names = "--checksum",
-      description = "Also compare the checksums of the files that an earlier sync has verified.")
+      description = "Also compare the bytes of the files that an earlier sync has verified.")
   boolean checksum;
 
   @Option(

@@ -16,7 +16,9 @@ final class SyncReport {
     REPLACE,
     RENAME,
     DELETE,
-    ATTRIBUTES
+    ATTRIBUTES,
+    /** A file was not copied, because the destination's retention policy has expired it. */
+    EXPIRED
   }
 
   /** The counts of files and directories. One entry can have several changes. */
@@ -26,17 +28,21 @@ final class SyncReport {
       long replacedCount,
       long renamedCount,
       long deletedCount,
+      long expiredCount,
       long copiedBytes,
       long errorCount) {
     String formatText() {
       return "%d created, %d appended, %d replaced, %d renamed, %d deleted, %s copied"
-          .formatted(
-              createdCount,
-              appendedCount,
-              replacedCount,
-              renamedCount,
-              deletedCount,
-              Units.formatSize(copiedBytes));
+              .formatted(
+                  createdCount,
+                  appendedCount,
+                  replacedCount,
+                  renamedCount,
+                  deletedCount,
+                  Units.formatSize(copiedBytes))
+          + (expiredCount == 0
+              ? ""
+              : "; " + expiredCount + " omitted, as older than the destination's retention");
     }
   }
 
@@ -75,6 +81,7 @@ final class SyncReport {
         getCount(Change.REPLACE),
         getCount(Change.RENAME),
         getCount(Change.DELETE),
+        getCount(Change.EXPIRED),
         getCopiedBytes(),
         errorCount);
   }

@@ -15,12 +15,17 @@ import io.chainfs.client.WatchEvent;
 import io.chainfs.client.error.CursorExpiredException;
 import io.chainfs.client.error.UnavailableException;
 import io.chainfs.protocol.ChainFsException;
+import io.chainfs.transport.rpc.PinnedNetwork;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.NotDirectoryException;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Deque;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -30,15 +35,19 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Turns a listing of the source, and the events that follow its start, into jobs. */
-final class TreeSync implements Closeable {
+class TreeSync implements Closeable {
   private static final int FEATURE_LEVEL = 5;
   private static final int MAX_PASS_COUNT = 16;
 
   /** Bounds the lag that an idle sync reports. */
   private static final Duration POLL_TIMEOUT = Duration.ofMillis(200);
 
+  private static final Duration DESTINATION_CHECK_INTERVAL = Duration.ofMillis(500);
   private static final Duration RETRY_DELAY = Duration.ofSeconds(1);
   private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(10);
+
+  /** The source's events ended at {@code cursor}, at some time after {@code startNanos}. */
+  private record Checkpoint(long startNanos, String cursor) {}
 
   private final RemotePath liveRoot;
   private final RemotePath sourceRoot;
@@ -48,11 +57,12 @@ final class TreeSync implements Closeable {
   private final Consumer<IOException> errorReporter;
   private final JobScheduler scheduler;
   private final OpenLogs logs;
+  private final DestinationState destinationState;
   private final Set<ChainFsOutputStream> openOutputs = ConcurrentHashMap.newKeySet();
   private volatile EntrySync.@Nullable Context context;
 
-  /** Every earlier change of the source's names has a job. */
-  private volatile long watchedNanos = System.nanoTime();
+  /** When a confirmed read of the source started, whose changes all have jobs. */
+  private volatile long watchedNanos = Job.UNKNOWN_CHANGE;
 
   /** {@code sourceRoot} is {@code liveRoot} or one of its snapshots. */
   TreeSync(
@@ -70,11 +80,16 @@ final class TreeSync implements Closeable {
     this.errorReporter = errorReporter;
     scheduler = new JobScheduler(this::runJob, errorReporter, options.follow);
     logs = new OpenLogs(scheduler::submit);
+    destinationState = new DestinationState(destinationRoot);
   }
 
   /** Copies every entry that exists for the whole call, also if it is renamed meanwhile. */
   void syncOnce() throws IOException {
-    prepareContext();
+    EntrySync.Context prepared = prepareContext();
+    destinationState.refreshState();
+    if (prepared.rollback() && options.delete && !options.dryRun) {
+      new DirectoryRollback(prepared).undoRenames();
+    }
     DirectoryPage start =
         sourceRoot.client().listDirectory(sourceRoot.path(), "", 1, LengthMode.SEALED);
     scheduler.submit(new Job("", Job.Pool.SCAN, Job.NO_CHANGE));
@@ -85,11 +100,16 @@ final class TreeSync implements Closeable {
     }
     // A rename can move an entry from the unlisted to the listed part.
     try (ChainFsWatch watch = openWatch(start.watchCursor())) {
-      for (int pass = 1; repeatChanges(watch, start.lastFileId()); pass++) {
+      // Only a read that follows a pass's last job shows that no rename has misled that pass.
+      List<WatchEvent> events = readEvents(watch);
+      for (int pass = 1; pass == 1 || containsMove(events, start.lastFileId()); pass++) {
         if (pass == MAX_PASS_COUNT) {
           throw new IOException(
               sourceRoot + " had renames during every pass, and an entry may have been missed");
         }
+        events.forEach(this::submitEvent);
+        scheduler.awaitIdle();
+        events = readEvents(watch);
       }
     } catch (CursorExpiredException e) {
       requireNonNull(context).history().checkUnchanged();
@@ -101,28 +121,43 @@ final class TreeSync implements Closeable {
   void followSource(Duration rescanInterval) throws IOException {
     boolean errorReported = false;
     String cursor = "";
+    String destinationHistory = null;
     long scanNanos = System.nanoTime();
+    long destinationCheckNanos = scanNanos;
     while (true) {
       try {
-        SourceHistory history = prepareContext().history();
-        history.checkUnchanged();
+        prepareContext().history().checkUnchanged();
+        if (destinationHistory == null) {
+          destinationHistory = destinationState.readHistory();
+        }
         if (cursor.isEmpty()) {
-          cursor = sourceRoot.client().getWatchCursor();
-          submitTree("", Job.Pool.SCAN, watchedNanos);
+          Checkpoint start = readCheckpoint();
+          submitScan(watchedNanos);
+          cursor = start.cursor();
+          watchedNanos = start.startNanos();
         }
         try (ChainFsWatch watch = openWatch(cursor)) {
+          Checkpoint checkpoint = null;
           while (true) {
-            List<WatchEvent> events = watch.poll(POLL_TIMEOUT);
-            events.forEach(this::submitEvent);
+            checkpoint = pollEvents(watch, checkpoint);
             cursor = watch.getCursor();
-            watchedNanos = System.nanoTime();
-            errorReported = false;
             scheduler.throwFatalError();
-            // A change of attributes is no event, and the destination is not watched.
-            if (watchedNanos - scanNanos > rescanInterval.toNanos() && !scheduler.isScanning()) {
-              scanNanos = watchedNanos;
-              submitTree("", Job.Pool.SCAN, Job.NO_CHANGE);
+            long nowNanos = System.nanoTime();
+            // While the destination is down, this also stops the events from becoming jobs.
+            if (nowNanos - destinationCheckNanos > DESTINATION_CHECK_INTERVAL.toNanos()) {
+              String currentHistory = destinationState.readHistory();
+              if (!currentHistory.equals(destinationHistory)) {
+                submitScan(Job.UNKNOWN_CHANGE);
+                destinationHistory = currentHistory;
+              }
+              destinationCheckNanos = nowNanos;
             }
+            // A change of attributes is no event, and the destination is not watched.
+            if (nowNanos - scanNanos > rescanInterval.toNanos() && !scheduler.isScanning()) {
+              scanNanos = nowNanos;
+              submitScan(Job.NO_CHANGE);
+            }
+            errorReported = false;
           }
         }
       } catch (CursorExpiredException e) {
@@ -130,6 +165,12 @@ final class TreeSync implements Closeable {
       } catch (ChainFsException | NotDirectoryException e) {
         if (context == null && !(e instanceof UnavailableException)) {
           throw e;
+        }
+        if (PinnedNetwork.isRefusalOfOtherCluster(e)) {
+          throw new IOException(
+              "a cluster was replaced at its address; start the sync again, which prints the ID for --confirm-source if it needs one: "
+                  + e.getMessage(),
+              e);
         }
         if (!errorReported) {
           errorReported = true;
@@ -141,12 +182,18 @@ final class TreeSync implements Closeable {
     }
   }
 
-  /** Returns the age of the oldest change that may be missing in the destination. */
+  /**
+   * Returns the time since the start of the last confirmed read of the source whose changes are all
+   * in the destination, and infinity before there is one.
+   */
   double getLagSeconds() {
-    // Changes pass from the watch and from the logs to the jobs, so those are read last.
+    // Changes pass from the watch and the logs to the jobs, and from the jobs to the logs.
     long oldestNanos = Math.min(watchedNanos, logs.findOldestChangeNanos());
     oldestNanos = Math.min(oldestNanos, scheduler.findOldestChangeNanos());
-    return (System.nanoTime() - oldestNanos) / 1e9;
+    oldestNanos = Math.min(oldestNanos, logs.findOldestChangeNanos());
+    return oldestNanos == Job.UNKNOWN_CHANGE
+        ? Double.POSITIVE_INFINITY
+        : (System.nanoTime() - oldestNanos) / 1e9;
   }
 
   int getOpenLogCount() {
@@ -180,7 +227,9 @@ final class TreeSync implements Closeable {
     SourceHistory history = new SourceHistory(liveRoot, sourceRoot);
     // A sync from a snapshot into its own directory is a rollback.
     boolean rollback =
-        !sourceRoot.equals(liveRoot) && liveRoot.path().equals(destinationRoot.path());
+        !sourceRoot.equals(liveRoot)
+            && liveRoot.path().equals(destinationRoot.path())
+            && liveRoot.isInSameCluster(destinationRoot);
     if (!rollback
         && (sourceRoot.contains(destinationRoot) || destinationRoot.contains(sourceRoot))) {
       throw new IOException("%s and %s overlap".formatted(sourceRoot, destinationRoot));
@@ -188,7 +237,17 @@ final class TreeSync implements Closeable {
     claimDestination(history);
     prepared =
         new EntrySync.Context(
-            sourceRoot, destinationRoot, options, history, scheduler, logs, openOutputs, report);
+            sourceRoot,
+            destinationRoot,
+            options,
+            rollback,
+            history,
+            destinationState,
+            new DirectoryDeletions(),
+            scheduler,
+            logs,
+            openOutputs,
+            report);
     context = prepared;
     return prepared;
   }
@@ -232,7 +291,7 @@ final class TreeSync implements Closeable {
     }
   }
 
-  private void runJob(Job job) throws IOException {
+  void runJob(Job job) throws IOException {
     new EntrySync(requireNonNull(context), job).runJob();
   }
 
@@ -242,44 +301,98 @@ final class TreeSync implements Closeable {
         .watch(sourceRoot.path(), cursor, /* reportAppends= */ options.follow);
   }
 
-  /**
-   * Syncs the events up to now. Returns whether one may have moved an initial entry or its bytes.
-   */
-  private boolean repeatChanges(ChainFsWatch watch, long lastInitialFileId) throws IOException {
-    String endCursor = sourceRoot.client().getWatchCursor();
-    boolean moved = false;
-    List<WatchEvent> events;
-    do {
-      events = watch.poll(Duration.ZERO);
-      for (WatchEvent event : events) {
-        submitEvent(event);
-        moved |=
-            event.type() == WatchEvent.Type.RENAME
-                && (event.directory() || event.fileId() <= lastInitialFileId);
-      }
-    } while (!events.isEmpty() && watch.getCursor().compareTo(endCursor) < 0);
-    scheduler.awaitIdle();
-    return moved;
+  private Checkpoint readCheckpoint() throws IOException {
+    long startNanos = System.nanoTime();
+    return new Checkpoint(startNanos, sourceRoot.client().getWatchCursor());
   }
 
-  private void submitEvent(WatchEvent event) {
+  /**
+   * Submits one page of events, and advances {@link #watchedNanos}. Only an empty page is confirmed
+   * to be the last. Returns the checkpoint that the watch has yet to reach, or null.
+   */
+  private @Nullable Checkpoint pollEvents(ChainFsWatch watch, @Nullable Checkpoint pending)
+      throws IOException {
+    long startNanos = System.nanoTime();
+    List<WatchEvent> events = watch.poll(POLL_TIMEOUT);
+    events.forEach(this::submitEvent);
+    if (events.isEmpty()) {
+      watchedNanos = startNanos;
+      return null;
+    }
+    Checkpoint checkpoint = pending;
+    if (checkpoint == null && startNanos - watchedNanos > POLL_TIMEOUT.toNanos()) {
+      checkpoint = readCheckpoint();
+    }
+    if (checkpoint != null && watch.getCursor().compareTo(checkpoint.cursor()) >= 0) {
+      watchedNanos = checkpoint.startNanos();
+      return null;
+    }
+    return checkpoint;
+  }
+
+  /** Returns the events up to now. */
+  private List<WatchEvent> readEvents(ChainFsWatch watch) throws IOException {
+    String endCursor = sourceRoot.client().getWatchCursor();
+    List<WatchEvent> events = new ArrayList<>();
+    boolean received;
+    do {
+      received = events.addAll(watch.poll(Duration.ZERO));
+    } while (received && watch.getCursor().compareTo(endCursor) < 0);
+    return events;
+  }
+
+  /** Returns whether an event may have moved an initial entry, or its bytes, within the tree. */
+  private static boolean containsMove(List<WatchEvent> events, long lastInitialFileId) {
+    Set<Instant> closeTimes = new HashSet<>();
+    Set<Instant> deletionTimes = new HashSet<>();
+    for (WatchEvent event : events) {
+      boolean initial = event.fileId() <= lastInitialFileId;
+      if ((event.type() == WatchEvent.Type.RENAME && (initial || event.directory()))
+          || (event.type() == WatchEvent.Type.CREATE && initial)) {
+        return true;
+      }
+      if (event.type() == WatchEvent.Type.CLOSE) {
+        closeTimes.add(event.time());
+      } else if (event.type() == WatchEvent.Type.DELETE && initial) {
+        deletionTimes.add(event.time());
+      }
+    }
+    // One command of a concat deletes its sources and closes its target.
+    return !Collections.disjoint(closeTimes, deletionTimes);
+  }
+
+  private void submitScan(long changeNanos) throws IOException {
+    destinationState.refreshState();
+    submitTree("", Job.Pool.SCAN, changeNanos);
+  }
+
+  void submitEvent(WatchEvent event) {
     // An ancestor stands for the whole tree.
     EntrySync.Context paths = requireNonNull(context);
     String path = paths.getRelativePath(event.path());
     String newPath =
         event.destination() == null ? null : paths.getRelativePath(event.destination());
     if (newPath != null) {
-      // A rename removes the old name from the destination.
-      boolean moves = options.delete && !path.isEmpty() && !newPath.isEmpty();
+      boolean moves = !path.isEmpty() && !newPath.isEmpty();
       scheduler.submit(new Job(newPath, Job.Pool.LIVE, true, watchedNanos, moves ? path : null));
+      submitActivePaths(newPath, watchedNanos);
     }
     submitTree(path, Job.Pool.LIVE, watchedNanos);
   }
 
-  /** No listing finds the open logs whose directory has left the source. */
   private void submitTree(String path, Job.Pool pool, long changeNanos) {
     scheduler.submit(new Job(path, pool, changeNanos));
-    logs.listPathsBelow(path)
-        .forEach(logPath -> scheduler.submit(new Job(logPath, Job.Pool.LIVE, changeNanos)));
+    submitActivePaths(path, changeNanos);
+  }
+
+  /**
+   * A listing shows neither what a running job is about to change, nor the open logs whose
+   * directory has left the source.
+   */
+  private void submitActivePaths(String directoryPath, long changeNanos) {
+    // A job can become a log, so the jobs are read first.
+    List<String> paths = new ArrayList<>(scheduler.listRunningPathsBelow(directoryPath));
+    paths.addAll(logs.listPathsBelow(directoryPath));
+    paths.forEach(path -> scheduler.submit(new Job(path, Job.Pool.LIVE, changeNanos)));
   }
 }

@@ -13,14 +13,17 @@ import io.chainfs.cli.server.ServerRole;
 import io.chainfs.cli.support.Polling;
 import io.chainfs.cli.testing.CommandRunner.Execution;
 import io.chainfs.cli.testing.CommandRunner.Result;
+import io.chainfs.cli.testing.Shell;
 import io.chainfs.client.ChainFsClient;
 import io.chainfs.client.ChainFsOutputStream;
 import io.chainfs.client.FileStatus;
+import io.chainfs.client.Quota;
 import io.chainfs.client.TrashEntry;
 import io.chainfs.transport.netty.PortReservations;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.URI;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -125,6 +128,51 @@ class SyncFaultsIT extends SyncTestBase {
 
         assertThat(lagSeconds).isGreaterThan(2);
         waitUntil(() -> readLagSeconds(address) < 2);
+      }
+    }
+  }
+
+  /** A quota keeps a file missing. */
+  @Test
+  void lagCoversABacklogAndIsInfiniteAfterARestartOrARestore() throws IOException {
+    Path backupDirectory = temporaryDirectory.resolve("backup");
+    mirror.createDirectories(root + "/limited");
+    mirror.setQuota(root + "/limited", new Quota(/* maxBytes= */ 1L, /* maxEntries= */ null));
+    runner.expectSuccess("admin", "backup", backupDirectory, "--uri", "chainfs://mirror");
+    try (PortReservations ports = new PortReservations()) {
+      String address = "127.0.0.1:" + ports.reserveNonEphemeralPorts(1);
+      Object[] options = {"--follow", "--rescan-interval=1h", "--metrics-listen=" + address};
+      try (Execution sync = startSync(options)) {
+        writeFile(source, "first", "first");
+        waitUntilMirrorHas("first", "first");
+        waitUntil(() -> readLagSeconds(address) < 2);
+        Map<String, Long> variables = Map.of("PID", sync.process().pid());
+        Shell.runScript(variables, "kill -STOP $PID");
+        for (int index = 0; index < 501; index++) {
+          source.createDirectories(root + "/temporary");
+          source.delete(root + "/temporary");
+        }
+        writeFile(source, "limited/file", "too long");
+        long changeNanos = System.nanoTime();
+        Polling.sleep(Duration.ofSeconds(1));
+        Shell.runScript(variables, "kill -CONT $PID");
+        waitUntil(() -> Files.readString(sync.errorFile()).contains("quota"));
+        writeFile(source, "second", "second");
+        waitUntilMirrorHas("second", "second");
+        double ageSeconds = (System.nanoTime() - changeNanos) / 1e9;
+        assertThat(readLagSeconds(address)).isFinite().isGreaterThan(ageSeconds);
+
+        restoreCluster(MIRROR.getCluster(), backupDirectory);
+        waitUntilMirrorHas("first", "first");
+        assertThat(readLagSeconds(address)).isInfinite();
+      }
+      writeFile(source, "third", "third");
+      try (Execution unused = startSync(options)) {
+        waitUntilMirrorHas("third", "third");
+        assertThat(readLagSeconds(address)).isInfinite();
+        mirror.setQuota(root + "/limited", new Quota(null, null));
+        waitUntil(() -> readLagSeconds(address) < 2);
+        assertThat(readFile(mirror, "limited/file")).isEqualTo("too long");
       }
     }
   }
@@ -271,7 +319,8 @@ class SyncFaultsIT extends SyncTestBase {
     try (InputStream input = URI.create("http://" + address + "/metrics").toURL().openStream()) {
       return Double.parseDouble(
           new String(input.readAllBytes(), UTF_8)
-              .replaceAll("(?s).*\nchainfs_sync_lag_seconds (\\S+).*", "$1"));
+              .replaceAll("(?s).*\nchainfs_sync_lag_seconds (\\S+).*", "$1")
+              .replace("+Inf", "Infinity"));
     }
   }
 }

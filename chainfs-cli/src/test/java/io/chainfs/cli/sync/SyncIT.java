@@ -15,12 +15,18 @@ import io.chainfs.client.ChainFsOutputStream;
 import io.chainfs.client.CreateOptions;
 import io.chainfs.client.FileAttributes;
 import io.chainfs.client.FileStatus;
+import io.chainfs.client.RangeChecksums;
+import io.chainfs.client.RetentionPolicy;
 import io.chainfs.protocol.Role;
+import io.chainfs.protocol.message.ChangeObjectRequest;
+import io.chainfs.protocol.message.ObjectName;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
@@ -70,6 +76,87 @@ class SyncIT extends SyncTestBase {
         assertThat(readFile(mirror, "records")).startsWith(payload);
       }
     }
+  }
+
+  @Test
+  void replacesContentWhoseCrcsAreBothEqual() throws IOException {
+    byte[] oldContent = "balance=00000000000000000000100\n".getBytes(UTF_8);
+    byte[] newContent = oldContent.clone();
+    // The product of both generator polynomials.
+    byte[] difference = HexFormat.of().parseHex("b1ec4627925b6edd01");
+    for (int index = 0; index < difference.length; index++) {
+      newContent[index] ^= difference[index];
+    }
+    List<RangeChecksums> checksums = new ArrayList<>();
+    for (byte[] content : List.of(oldContent, newContent)) {
+      try (ChainFsOutputStream output =
+          source.create(root + "/file", CreateOptions.DEFAULT.withOverwrite(true))) {
+        output.write(content);
+      }
+      runSync();
+      try (ChainFsInputStream input = mirror.open(root + "/file")) {
+        assertThat(input.readAllBytes()).isEqualTo(content);
+        checksums.add(input.getChecksums(0, content.length));
+      }
+    }
+    assertThat(checksums.get(0)).isEqualTo(checksums.get(1));
+  }
+
+  @Test
+  void copyOfAnOpenLogIsRecentAndAnExpiredFileIsOmitted() throws IOException {
+    Instant oldTime = Instant.ofEpochSecond(1000);
+    writeFile(source, "directory/expired", "expired");
+    source.setTimes(root + "/directory/expired", oldTime, null);
+    mirror.createDirectories(root);
+    mirror.setRetention(root, new RetentionPolicy(Duration.ofHours(1), /* skipTrash= */ false));
+    try (ChainFsOutputStream log = source.create(root + "/log")) {
+      flushText(log, "flushed");
+      source.setTimes(root + "/log", oldTime, null);
+      Instant startTime = mirror.getStatus(root).modificationTime();
+      source.getSnapshots().create(root, "open");
+
+      assertThat(runSync().get("expired_count").asLong()).isEqualTo(1);
+
+      assertThat(mirror.getStatus(root + "/log").modificationTime()).isAfter(startTime);
+      assertThat(source.getStatus(root + "/.snapshot/open/log").modificationTime())
+          .isAfter(startTime);
+      assertThat(mirror.listDirectory(root + "/directory")).isEmpty();
+    }
+  }
+
+  /** The loss of an open block's nodes can shorten it, and a writer then appends other bytes. */
+  @Test
+  void bytesOfAnOpenBlockInASnapshotAreNotTaggedAsSealed() throws IOException {
+    try (ChainFsOutputStream log = source.create(root + "/log")) {
+      flushText(log, "flushed");
+      source.getSnapshots().create(root, "open");
+    }
+    runSync("--snapshot=open");
+    long unsealedTag = mirror.getStatus(root + "/log").originTag();
+    assertThat(runSync().get("copied_bytes").asLong()).isZero();
+    assertThat(mirror.getStatus(root + "/log").originTag()).isNotEqualTo(unsealedTag);
+  }
+
+  @Test
+  void copiesTheKeysOfDirectories() throws IOException {
+    writeFile(source, "photos/first", "content");
+    ChangeObjectRequest.Builder request =
+        ChangeObjectRequest.newBuilder()
+            .setName(ObjectName.newBuilder().setBucket(root).setKey("photos/"));
+    request.getAttributesBuilder().addHeadersBuilder().setName("x-amz-meta-uid").setValue("1001");
+    source
+        .getObjects()
+        .changeObject(request.setChange(ChangeObjectRequest.Change.PUT_DIRECTORY).build());
+    runSync();
+    assertThat(mirror.getObjects().getFile(root + "/photos").getObject())
+        .isEqualTo(request.getAttributes());
+
+    source
+        .getObjects()
+        .changeObject(request.setChange(ChangeObjectRequest.Change.DELETE_OBJECT).build());
+    runSync();
+    assertThat(mirror.getObjects().getFile(root + "/photos").hasObject()).isFalse();
+    assertTreesEqual();
   }
 
   @Test
@@ -176,6 +263,23 @@ class SyncIT extends SyncTestBase {
     assertThat(readFile(mirror, "read-only/new")).isEqualTo("new");
     assertThat(mirror.getStatus(root + "/read-only/log").mode()).isEqualTo(0444);
     assertThat(mirror.getStatus(root + "/read-only").mode()).isEqualTo(0555);
+
+    source.delete(root + "/hidden", true);
+    writeFile(source, "read-only/nested/file", "nested");
+    source.setMode(root + "/read-only/nested", 0555);
+    runSync(options);
+    source.delete(root + "/read-only", true);
+    runSync(options);
+    assertThat(mirror.listDirectory(root)).isEmpty();
+  }
+
+  @Test
+  void copyWithAnotherGroupGrantsItNothing() throws IOException {
+    writeFile(source, "file", "private");
+    source.setOwner(root + "/file", null, "auditors");
+    source.setMode(root + "/file", 0640);
+    runSync("--no-owner");
+    assertThat(mirror.getStatus(root + "/file").mode()).isEqualTo(0600);
   }
 
   @Test
@@ -214,6 +318,30 @@ class SyncIT extends SyncTestBase {
   }
 
   @Test
+  void rollbackKeepsANestedRetentionPolicyOrFails() throws IOException {
+    RetentionPolicy longPolicy = new RetentionPolicy(Duration.ofDays(36_500), false);
+    writeFile(source, "audit/record", "text");
+    source.setRetention(root + "/audit", longPolicy);
+    source.setRetention(root, new RetentionPolicy(Duration.ofHours(1), /* skipTrash= */ true));
+    source.setTimes(root + "/audit/record", Instant.ofEpochSecond(1000), null);
+    source.getSnapshots().create(root, "good");
+    Object[] arguments = {"sync", "--delete", "--snapshot=good", sourceUri, sourceUri};
+
+    source.rename(root + "/audit", root + "/renamed");
+    runner.expectSuccess(arguments);
+    assertThat(source.getUsage(root + "/audit").retention()).isEqualTo(longPolicy);
+    assertThat(readFile(source, "audit/record")).isEqualTo("text");
+
+    source.delete(root + "/audit", true);
+    assertThat(runner.runCommand(arguments))
+        .matches(result -> result.exitCode() == 1)
+        .matches(result -> result.errorOutput().contains("retention policy would expire it"));
+    source.setRetention(root + "/audit", longPolicy);
+    runner.expectSuccess(arguments);
+    assertThat(readFile(source, "audit/record")).isEqualTo("text");
+  }
+
+  @Test
   void mirrorsWithinAClusterUnlessThePathsOverlap() throws IOException {
     writeFile(source, "a/file", "content");
     runner.expectSuccess("sync", sourceUri + "/a", sourceUri + "/b/c");
@@ -244,6 +372,10 @@ class SyncIT extends SyncTestBase {
     assertThat(runner.expectSuccess(createArguments("--verbose", "--checksum")))
         .contains("attributes " + path);
     assertThat(readMirrorHeaders(path)).as("with an equal modification time").isEmpty();
+
+    setHeaders(path, firstHeaders, Instant.ofEpochSecond(1000));
+    runSync();
+    assertThat(readMirrorHeaders(path)).as("without --checksum").isEqualTo(firstHeaders);
   }
 
   private void setHeaders(String path, Map<String, String> headers, Instant modificationTime)

@@ -23,6 +23,11 @@ final class Follower {
   /** Bounds the time that a frozen or superseded member can hide new bytes. */
   private static final Duration POLL_WAIT = Duration.ofMillis(400);
 
+  /** A request has its wait in whole milliseconds. */
+  private static final Duration MAX_TIMER_ERROR = Duration.ofMillis(1);
+
+  private static final Duration MAX_ANSWER_DELAY = Duration.ofMillis(100);
+
   private static final class Waiter {
     final long position;
     final long earlierFetchCount;
@@ -200,14 +205,24 @@ final class Follower {
               });
     }
     RetrySchedule poll = new RetrySchedule(context.loop());
+    long startNanos = context.loop().nanoTime();
+    long deadlineNanos = startNanos + pollWait.toNanos();
     ReplicatedLengthPoll lengthPoll = new ReplicatedLengthPoll(context, blocks, block, pollWait);
     return lengthPoll
         .start()
         .thenCompose(
             writable -> {
+              // An answer may have been delayed, so it covers only the flushes before its request,
+              // unless it is the punctual end of an idle poll.
+              long delayNanos = context.loop().nanoTime() - deadlineNanos;
+              boolean idle =
+                  blocks.getReplicatedLength() <= length
+                      && delayNanos >= -MAX_TIMER_ERROR.toNanos()
+                      && delayNanos <= MAX_ANSWER_DELAY.toNanos();
               observation =
                   lengthPoll.isLengthCurrent()
-                      ? new Observation(block, context.loop().nanoTime())
+                      ? new Observation(
+                          block, idle ? deadlineNanos - MAX_TIMER_ERROR.toNanos() : startNanos)
                       : null;
               return blocks.getReplicatedLength() > length
                       || poll.hasElapsed(POLL_WAIT.dividedBy(2))

@@ -149,6 +149,20 @@ class FollowerTest {
   }
 
   @Test
+  void lagCountsFromTheRequestOfADelayedAnswer() {
+    simulation.await(reader.awaitGrowth(100, Duration.ofMillis(100)));
+    cluster.nodes.forEach(node -> node.process.pause());
+    CompletableFuture<Long> growth = reader.awaitGrowth(100, TIMEOUT);
+    firstBlock.flush(200);
+    simulation.runFor(Duration.ofMillis(300));
+    cluster.nodes.forEach(node -> node.process.resume());
+    simulation.await(growth);
+    simulation.await(reader.awaitGrowth(200, Duration.ofMillis(1)));
+
+    assertThat(reader.getFollowerLag()).isGreaterThanOrEqualTo(Duration.ofMillis(300));
+  }
+
+  @Test
   void lagOfABusyFileStaysSmall() {
     for (int length = 101; length < 200; length++) {
       CompletableFuture<Long> growth = reader.awaitGrowth(length - 1, TIMEOUT);

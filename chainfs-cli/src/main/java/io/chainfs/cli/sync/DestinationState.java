@@ -1,0 +1,99 @@
+package io.chainfs.cli.sync;
+
+import io.chainfs.cli.client.RemotePath;
+import io.chainfs.client.FileStatus;
+import io.chainfs.client.RetentionPolicy;
+import io.chainfs.client.error.PathNotFoundException;
+import io.chainfs.client.error.PermissionDeniedException;
+import io.chainfs.protocol.ChainFsException;
+import io.chainfs.protocol.message.ErrorCode;
+import java.io.IOException;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+
+/** What the jobs need to know about the destination's cluster. Thread-safe. */
+final class DestinationState {
+  private static final int ORIGIN_ID_FEATURE_LEVEL = 6;
+  private static final int MAX_CACHED_POLICY_COUNT = 10_000;
+
+  private final RemotePath root;
+
+  /** The effective policy by directory. It only selects the files that are worth a fresh read. */
+  private final Map<String, Optional<RetentionPolicy>> cachedPolicies = new ConcurrentHashMap<>();
+
+  private volatile boolean storesOriginIds;
+
+  DestinationState(RemotePath root) {
+    this.root = root;
+  }
+
+  /** Call this before each scan. */
+  void refreshState() throws IOException {
+    cachedPolicies.clear();
+    try {
+      root.client().checkFeatureLevel(ORIGIN_ID_FEATURE_LEVEL);
+      storesOriginIds = true;
+    } catch (ChainFsException e) {
+      if (e.getCode() != ErrorCode.UNSUPPORTED_VERSION) {
+        throw e;
+      }
+    }
+  }
+
+  boolean storesOriginIds() {
+    return storesOriginIds;
+  }
+
+  /** Returns a value that changes when the root is replaced or the metadata is restored. */
+  String readHistory() throws IOException {
+    FileStatus status = EntrySync.findStatus(root);
+    return status == null ? "" : status.fileId() + " " + status.truncationCount();
+  }
+
+  /** Returns the cluster's wall clock, or the local one if its release does not report it. */
+  Instant readTime() throws IOException {
+    long timeMillis = root.client().getAdmin().getClusterSummary().getTimeMillis();
+    return timeMillis == 0 ? Instant.now() : Instant.ofEpochMilli(timeMillis);
+  }
+
+  /** Returns whether retention would delete a copy of {@code original} at {@code path} at once. */
+  boolean isExpired(RemotePath path, FileStatus original) throws IOException {
+    if (cachedPolicies.size() > MAX_CACHED_POLICY_COUNT) {
+      cachedPolicies.clear();
+    }
+    return !original.open()
+        && exceedsAge(original, findPolicy(path.getParent(), cachedPolicies), Instant.now())
+        && exceedsAge(
+            original, findPolicy(path.getParent(), new ConcurrentHashMap<>()), readTime());
+  }
+
+  private static boolean exceedsAge(
+      FileStatus file, Optional<RetentionPolicy> policy, Instant now) {
+    Duration age = Duration.between(file.modificationTime(), now);
+    return policy.isPresent() && age.compareTo(policy.get().maxAge()) > 0;
+  }
+
+  private static Optional<RetentionPolicy> findPolicy(
+      RemotePath directory, Map<String, Optional<RetentionPolicy>> cache) throws IOException {
+    Optional<RetentionPolicy> policy = cache.get(directory.path());
+    if (policy != null) {
+      return policy;
+    }
+    try {
+      policy = Optional.ofNullable(directory.client().getUsage(directory.path()).retention());
+    } catch (PathNotFoundException e) {
+      policy = Optional.empty();
+    } catch (PermissionDeniedException e) {
+      // This directory's unknown policy would override those of its ancestors.
+      return Optional.empty();
+    }
+    if (policy.isEmpty() && !directory.path().equals("/")) {
+      policy = findPolicy(directory.getParent(), cache);
+    }
+    cache.put(directory.path(), policy);
+    return policy;
+  }
+}
