@@ -89,6 +89,10 @@ public final class StorageMethods {
       new RpcMethod<>(
           570, "SurveyNode", Role.NODE, SurveyNodeRequest.parser(), SurveyNodeResponse.parser());
 
+  /** Completes when releases below the committed level refuse the node's directories. */
+  public static final RpcMethod<Authority, Empty> RECORD_FEATURE_LEVEL =
+      new RpcMethod<>(571, "RecordFeatureLevel", Role.NODE, Authority.parser(), Empty.parser());
+
   public static final RpcMethod<FollowReplicaRequest, FollowReplicaResponse> FOLLOW_REPLICA =
       new RpcMethod<>(
           580,

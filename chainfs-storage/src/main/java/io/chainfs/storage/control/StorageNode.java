@@ -118,6 +118,14 @@ public final class StorageNode {
         StorageMethods.SURVEY_NODE, (peer, request) -> registration.surveyNode(request));
     membership =
         new Membership(loop, metadata, registration, firstStore, shards, access, this::fail);
+    registerHandler(
+        StorageMethods.RECORD_FEATURE_LEVEL,
+        (peer, authority) -> {
+          access.checkCommand(authority);
+          return membership
+              .recordFeatureLevel(authority)
+              .thenApply(recorded -> Empty.getDefaultInstance());
+        });
     meters.gauge(
         "chainfs.storage.streams", membership, source -> source.getLastLoad().getStreamCount());
     meters.gauge(

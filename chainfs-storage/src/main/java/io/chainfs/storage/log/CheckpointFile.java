@@ -18,6 +18,9 @@ import java.util.function.Supplier;
 final class CheckpointFile {
   static final int FORMAT_VERSION = 2;
 
+  /** Has the same layout. See {@link FormatVersion#RAISING_FEATURE_LEVEL}. */
+  static final int RAISED_FORMAT_VERSION = 3;
+
   private static final int BATCH_BYTES = 16 << 10;
   private static final int HEADER_FIELD_COUNT = 6;
 
@@ -35,9 +38,9 @@ final class CheckpointFile {
 
   /** Encodes a part of the state now. The supplier adds the rest, once and on any thread. */
   static Supplier<List<ByteBuf>> encodeBatches(
-      CheckpointHeader header, Checkpointer.StateWriter source) {
+      int formatVersion, CheckpointHeader header, Checkpointer.StateWriter source) {
     List<ByteBuf> batches = new ArrayList<>();
-    ByteBuf first = addBatch(batches).writeInt(FORMAT_VERSION);
+    ByteBuf first = addBatch(batches).writeInt(formatVersion);
     first.writeLong(header.storageId()).writeLong(header.salt()).writeLong(header.shardCount());
     first
         .writeLong(header.segmentBytes())
@@ -89,7 +92,7 @@ final class CheckpointFile {
   int readFormatVersion(String name) throws IOException {
     int payloadBytes = readBatch();
     int version = payloadBytes >= Integer.BYTES ? batch.readInt() : FORMAT_VERSION;
-    FormatVersion.requireSupported(version, FORMAT_VERSION, name);
+    FormatVersion.requireSupported(version, RAISED_FORMAT_VERSION, name);
     if (batch.readableBytes() != HEADER_FIELD_COUNT * Long.BYTES) {
       throw new CorruptDataException("checkpoint header has length=" + payloadBytes);
     }

@@ -9,6 +9,7 @@ import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.netty.buffer.ByteBuf;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -37,7 +38,10 @@ public final class Checkpointer {
   private long lastClosedBytes;
   private long lastCheckpointBytes;
   private boolean running = true;
-  private boolean requested;
+  private int formatVersion = CheckpointFile.FORMAT_VERSION;
+
+  /** The requests that no checkpoint has fulfilled yet. */
+  private final List<CompletableFuture<Void>> requests = new ArrayList<>();
 
   /**
    * @param errorListener see {@link SegmentedLog.Listener#onLogError}
@@ -61,15 +65,30 @@ public final class Checkpointer {
   public boolean isDue() {
     return !running
         && !log.isStopped()
-        && (requested
+        && (!requests.isEmpty()
             || log.getSegments().needsCheckpoint()
             || log.getClosedBytes() - lastClosedBytes >= computeIntervalBytes());
   }
 
-  /** Makes a checkpoint due after the next batch. */
-  public void requestCheckpoint() {
-    requested = true;
+  /** Makes a checkpoint due after the next batch, and completes when one is durable. */
+  public CompletableFuture<Void> requestCheckpoint() {
+    CompletableFuture<Void> request = new CompletableFuture<>();
+    requests.add(request);
     log.sync();
+    return request;
+  }
+
+  /** Applies to every later checkpoint. */
+  public void raiseFormatVersion() {
+    formatVersion = CheckpointFile.RAISED_FORMAT_VERSION;
+  }
+
+  /** Lets the next checkpoint start, which only a durable batch triggers. */
+  private void finishCheckpoint() {
+    running = false;
+    if (!requests.isEmpty()) {
+      log.sync();
+    }
   }
 
   /**
@@ -85,10 +104,11 @@ public final class Checkpointer {
   /** Captures the state now, and writes it once the records that it includes are durable. */
   public CompletableFuture<Void> writeCheckpoint() {
     running = true;
-    requested = false;
+    List<CompletableFuture<Void>> fulfilledRequests = List.copyOf(requests);
     CompletableFuture<Void> earlierRecords = log.sync();
     CheckpointHeader header = log.createCheckpointHeader();
-    Supplier<List<ByteBuf>> batches = CheckpointFile.encodeBatches(header, stateWriter);
+    Supplier<List<ByteBuf>> batches =
+        CheckpointFile.encodeBatches(formatVersion, header, stateWriter);
     long closedBytes = log.getClosedBytes();
     Disk.Operation<Long> write = directory -> writeFile(directory, batches.get());
     // An error in the first one fails the start, so the shards use the last free inode in turn.
@@ -103,7 +123,7 @@ public final class Checkpointer {
                     loop.guardCallback(
                         (checkpointBytes, error) -> {
                           if (error instanceof IOException cause) {
-                            loop.schedule(Volume.RETRY_DELAY, () -> running = false);
+                            loop.schedule(Volume.RETRY_DELAY, this::finishCheckpoint);
                             errorListener.accept(cause);
                           } else {
                             checkpointCounter.increment();
@@ -111,7 +131,9 @@ public final class Checkpointer {
                                 .setReplayStart(LogLayout.getSegmentNumber(header.startAddress()));
                             lastClosedBytes = closedBytes;
                             lastCheckpointBytes = checkpointBytes;
-                            running = false;
+                            requests.subList(0, fulfilledRequests.size()).clear();
+                            finishCheckpoint();
+                            fulfilledRequests.forEach(request -> request.complete(null));
                           }
                         }))
                 .thenApply(written -> null));

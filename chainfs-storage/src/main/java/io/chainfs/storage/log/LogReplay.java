@@ -29,7 +29,7 @@ public final class LogReplay {
   private int shardCount;
   private long sequence;
   private long endAddress;
-  private boolean version1;
+  private int formatVersion;
   private @Nullable String lossReason;
 
   /** Until {@link #replayRecords} succeeds, describes an empty log after the existing segments. */
@@ -45,8 +45,8 @@ public final class LogReplay {
     String name = LogLayout.getCheckpointName(layout.shardIndex());
     try (DiskFile file = directory.open(name, Directory.Mode.READ)) {
       CheckpointFile checkpoint = new CheckpointFile(file);
-      version1 = checkpoint.readFormatVersion(name) == 1;
-      if (version1) {
+      formatVersion = checkpoint.readFormatVersion(name);
+      if (isVersion1()) {
         Version1Journal journal = checkpoint.readVersion1Header();
         storageId = journal.storageId();
         sequence = journal.sequence();
@@ -110,7 +110,11 @@ public final class LogReplay {
   }
 
   public boolean isVersion1() {
-    return version1;
+    return formatVersion == 1;
+  }
+
+  public boolean isFormatRaised() {
+    return formatVersion == CheckpointFile.RAISED_FORMAT_VERSION;
   }
 
   /** Returns why durable records are missing, if they provably are. */

@@ -2,6 +2,8 @@ package io.chainfs.storage.log;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.chainfs.protocol.ChainFsException;
+import io.chainfs.protocol.message.ErrorCode;
 import io.chainfs.storage.disk.CorruptDataException;
 import io.netty.buffer.ByteBuf;
 
@@ -114,7 +116,7 @@ final class RecordCodec implements RecordHandler {
    */
   static void decodeRecords(
       ByteBuf payload, long address, ReplayHandler handler, boolean appendsOnly)
-      throws CorruptDataException {
+      throws CorruptDataException, ChainFsException {
     try {
       while (payload.isReadable()) {
         int type = payload.readByte();
@@ -151,7 +153,7 @@ final class RecordCodec implements RecordHandler {
   }
 
   private static Runnable decodeRecord(int type, long key, ByteBuf input, ReplayHandler handler)
-      throws CorruptDataException {
+      throws ChainFsException {
     return switch (type) {
       case CREATE -> {
         ByteBuf body = input.readSlice(24);
@@ -201,7 +203,12 @@ final class RecordCodec implements RecordHandler {
         long sequence = input.readLong();
         yield () -> handler.setVolumeSequence(key, sequence);
       }
-      default -> throw new CorruptDataException("unknown record type=" + type);
+      // The batch's checksum is valid, so this is no damage.
+      default ->
+          throw new ChainFsException(
+              ErrorCode.UNSUPPORTED_VERSION,
+              "the journal has a record of the unknown type=%d; start the release that wrote it"
+                  .formatted(type));
     };
   }
 }

@@ -1,5 +1,7 @@
 package io.chainfs.storage.log;
 
+import java.util.List;
+
 /**
  * The state records of the log and of checkpoints, one method each. An instance ID is random and
  * names one creation of a replica, so the records of a deleted replica never apply to a later one.
@@ -16,6 +18,9 @@ public interface RecordHandler {
 
   /** See {@link #setJournalId}. */
   int JOURNAL_ID_SHARD_INDEX = -1;
+
+  /** See {@link #excludeRelease4}. Real volume IDs are positive. */
+  List<Long> GUARD_VOLUME_IDS = List.of(-400L, -401L);
 
   void createReplica(long instanceId, long replicaId, long blockId, long stamp);
 
@@ -75,6 +80,17 @@ public interface RecordHandler {
   default void removeVolume(long volumeId) {
     setVolumeSequence(volumeId, REMOVED_VOLUME);
     setVolumeSequence(ALL_REMOVED_VOLUMES, REMOVED_VOLUME);
+  }
+
+  /**
+   * Makes release 0.4.0 refuse the journal, which it would erase at its first demotion. That
+   * release reads only up to the demotion here, and so misses two volumes, which is more than the
+   * journal's own directory could replace. Later releases read on, so the records have no effect.
+   */
+  default void excludeRelease4() {
+    GUARD_VOLUME_IDS.forEach(volumeId -> setVolumeSequence(volumeId, 0));
+    demoteReplica(0, 0);
+    GUARD_VOLUME_IDS.forEach(volumeId -> setVolumeSequence(volumeId, REMOVED_VOLUME));
   }
 
   /** The log of another shard was durable up to {@code sequence}. */

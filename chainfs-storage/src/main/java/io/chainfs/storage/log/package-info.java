@@ -10,9 +10,10 @@
  * reserve                       space that is freed when the file system is full
  * </pre>
  *
- * <p>The format version is 2. Integers are big-endian, checksums are CRC32C, and sizes are in
- * bytes. An address is a segment number (4) and an offset (4). A batch has at most 512 KiB, and is
- * padded to a multiple of 4 KiB:
+ * <p>The format version is 2. From feature level 6, the checkpoint of shard 0 has the version 3,
+ * with the same layout. Integers are big-endian, checksums are CRC32C, and sizes are in bytes. An
+ * address is a segment number (4) and an offset (4). A batch has at most 512 KiB, and is padded to
+ * a multiple of 4 KiB:
  *
  * <pre>
  * "CFB1" (4), salt (8), address (8), sequence number (8), payload length (4),
@@ -40,6 +41,8 @@
  * 15 Shard        shard index (8), sequence number (8)
  * 16 Demotion     instance ID, new replica ID (8)
  * </pre>
+ *
+ * <p>A record of another type in an intact batch stops the node, because a later release wrote it.
  *
  * <p>A checkpoint consists of unpadded batches with salt and sequence number 0, and replaces its
  * predecessor by rename. The first batch has the format version (4), storage ID, salt, shard count,

@@ -40,6 +40,7 @@ final class NodeStateRecorder implements VolumeSet.Registry {
   private NodeState durableState;
   private long journalId;
   private boolean directoriesAccepted;
+  private boolean formatRaised;
 
   NodeStateRecorder(
       EventLoop loop, SegmentedLog log, long storageId, VolumeSet volumes, NodeState state) {
@@ -126,6 +127,11 @@ final class NodeStateRecorder implements VolumeSet.Registry {
     return log.sync().thenRun(() -> durableState = newState);
   }
 
+  /** Applies to every later marker. */
+  void raiseFormatVersion() {
+    formatRaised = true;
+  }
+
   void recordAcceptance() {
     directoriesAccepted = true;
   }
@@ -151,6 +157,9 @@ final class NodeStateRecorder implements VolumeSet.Registry {
           .forEach(
               marker -> volumeSequences.merge(marker.volumeId(), marker.sequence(), Math::max));
       volumeSequences.forEach(records::setVolumeSequence);
+      if (!formatRaised) {
+        records.excludeRelease4();
+      }
       recordedSequences.forEach(
           (otherLog, sequence) ->
               records.setShardSequence(otherLog.getLayout().shardIndex(), sequence));
@@ -164,7 +173,8 @@ final class NodeStateRecorder implements VolumeSet.Registry {
         volumeId,
         Math.max(log.getDurableSequence(), markerSequence),
         durableState.witnessedLogIndex(),
-        state.clusterId());
+        state.clusterId(),
+        formatRaised);
   }
 
   @Override

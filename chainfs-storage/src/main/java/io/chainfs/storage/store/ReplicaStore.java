@@ -81,6 +81,12 @@ public interface ReplicaStore {
    */
   CompletableFuture<Void> completeRegistration(String clusterId, long minimumSequence);
 
+  /**
+   * Only for shard 0 of a registered node. Completes when earlier releases refuse the journal and
+   * each working data directory. Idempotent.
+   */
+  CompletableFuture<Void> raiseFormatVersion();
+
   /** Returns the highest metadata log index that is durably recorded. */
   long getWitnessedLogIndex();
 

@@ -79,6 +79,7 @@ final class ShardStore implements ReplicaStore, SegmentedLog.Listener, StoredRep
   private @Nullable Listener listener;
   private @Nullable ChainFsException stopCause;
   private @Nullable CompletableFuture<Void> closed;
+  private @Nullable CompletableFuture<Void> formatRaised;
   private boolean started;
 
   /**
@@ -179,7 +180,13 @@ final class ShardStore implements ReplicaStore, SegmentedLog.Listener, StoredRep
   }
 
   /** Completes when a restart would find the restored state, and no longer the previous one. */
-  CompletableFuture<Void> commitRestoredState(long journalId, Map<Long, Long> volumeSequences) {
+  CompletableFuture<Void> commitRestoredState(
+      long journalId, Map<Long, Long> volumeSequences, boolean hasRaisedFormat) {
+    if (hasRaisedFormat) {
+      // The registration updates the markers.
+      useRaisedFormat();
+      formatRaised = CompletableFuture.completedFuture(null);
+    }
     nodeState.restoreDirectories(journalId, volumeSequences);
     return checkpointer
         .writeCheckpoint()
@@ -296,6 +303,21 @@ final class ShardStore implements ReplicaStore, SegmentedLog.Listener, StoredRep
   public CompletableFuture<Void> completeRegistration(String clusterId, long minimumSequence) {
     acceptDirectories();
     return nodeState.completeRegistration(clusterId, minimumSequence);
+  }
+
+  @Override
+  public CompletableFuture<Void> raiseFormatVersion() {
+    if (formatRaised == null) {
+      useRaisedFormat();
+      formatRaised =
+          checkpointer.requestCheckpoint().thenCompose(written -> volumes.updateMarkers());
+    }
+    return formatRaised.copy();
+  }
+
+  private void useRaisedFormat() {
+    checkpointer.raiseFormatVersion();
+    nodeState.raiseFormatVersion();
   }
 
   @Override

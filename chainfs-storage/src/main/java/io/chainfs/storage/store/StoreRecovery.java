@@ -222,7 +222,10 @@ final class StoreRecovery {
                       shard.getStore().getLifecycle(), volumes.listVolumes());
                   return shard
                       .getStore()
-                      .commitRestoredState(journalId, shard.state.getVolumeSequences());
+                      .commitRestoredState(
+                          journalId,
+                          shard.state.getVolumeSequences(),
+                          shard.index == 0 && isFormatRaised());
                 });
     return runForEach(listOtherShards(), restoration)
         .thenCompose(unused -> runForEach(shards.subList(0, 1), restoration));
@@ -272,6 +275,11 @@ final class StoreRecovery {
       return Reconciler.JournalState.SUPERSEDED;
     }
     return Reconciler.JournalState.CURRENT;
+  }
+
+  private boolean isFormatRaised() {
+    return shards.get(0).replay.isFormatRaised()
+        || scans.stream().anyMatch(scan -> scan.getMarker().formatRaised());
   }
 
   private long getMarkerSequence() {

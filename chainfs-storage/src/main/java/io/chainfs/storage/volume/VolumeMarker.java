@@ -19,13 +19,20 @@ import org.jspecify.annotations.Nullable;
  *
  * @param sequence a durable sequence number of the journal. The journal records it in turn, so the
  *     rollback of either side is detectable.
+ * @param formatRaised see {@link FormatVersion#RAISING_FEATURE_LEVEL}
  */
 public record VolumeMarker(
-    long storageId, long volumeId, long sequence, long witnessedLogIndex, String clusterId) {
+    long storageId,
+    long volumeId,
+    long sequence,
+    long witnessedLogIndex,
+    String clusterId,
+    boolean formatRaised) {
   public static final String NAME = "volume";
 
   private static final String TEMPORARY_NAME = NAME + ".new";
   private static final int FORMAT_VERSION = 1;
+  private static final int RAISED_FORMAT_VERSION = 2;
   private static final int MAGIC = 0x43465356; // "CFSV"
   private static final int CHECKSUM_INDEX = Disk.PAGE_BYTES - Integer.BYTES;
 
@@ -37,13 +44,15 @@ public record VolumeMarker(
         file.read(position, page.nioBuffer());
         if (page.readInt() == MAGIC
             && page.getInt(CHECKSUM_INDEX) == Checksums.compute(page, 0, CHECKSUM_INDEX)) {
-          FormatVersion.requireSupported(page.readInt(), FORMAT_VERSION, NAME);
+          int version = page.readInt();
+          FormatVersion.requireSupported(version, RAISED_FORMAT_VERSION, NAME);
           return new VolumeMarker(
               page.readLong(),
               page.readLong(),
               page.readLong(),
               page.readLong(),
-              page.readSlice(page.readUnsignedShort()).toString(UTF_8));
+              page.readSlice(page.readUnsignedShort()).toString(UTF_8),
+              version == RAISED_FORMAT_VERSION);
         }
       }
       return null;
@@ -53,14 +62,16 @@ public record VolumeMarker(
   }
 
   VolumeMarker withVolumeId(long newVolumeId) {
-    return new VolumeMarker(storageId, newVolumeId, sequence, witnessedLogIndex, clusterId);
+    return new VolumeMarker(
+        storageId, newVolumeId, sequence, witnessedLogIndex, clusterId, formatRaised);
   }
 
   /** Atomically and durably replaces the file, and returns this marker. */
   public VolumeMarker write(Directory directory) throws IOException {
     byte[] clusterIdBytes = clusterId.getBytes(UTF_8);
     ByteBuf page = Unpooled.wrappedBuffer(new byte[Disk.PAGE_BYTES]).clear();
-    page.writeInt(MAGIC).writeInt(FORMAT_VERSION).writeLong(storageId).writeLong(volumeId);
+    page.writeInt(MAGIC).writeInt(formatRaised ? RAISED_FORMAT_VERSION : FORMAT_VERSION);
+    page.writeLong(storageId).writeLong(volumeId);
     page.writeLong(sequence).writeLong(witnessedLogIndex);
     page.writeShort(clusterIdBytes.length).writeBytes(clusterIdBytes);
     page.writerIndex(CHECKSUM_INDEX).writeInt(Checksums.compute(page, 0, CHECKSUM_INDEX));

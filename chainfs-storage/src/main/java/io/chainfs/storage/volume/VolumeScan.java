@@ -19,7 +19,7 @@ public final class VolumeScan {
 
   static final String LOCK_NAME = "volume.lock";
 
-  private static final VolumeMarker NO_MARKER = new VolumeMarker(0, 0, 0, 0, "");
+  private static final VolumeMarker NO_MARKER = new VolumeMarker(0, 0, 0, 0, "", false);
 
   /** The file of a replica that is not finalized. */
   public record OpenFile(ReplicaFileName name, long size) {}

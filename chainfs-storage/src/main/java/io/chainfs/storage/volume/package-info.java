@@ -10,8 +10,9 @@
  * REPLICA_BLOCK_INSTANCE_LENGTH_STORED.sealed  a finalized replica: complete and immutable
  * </pre>
  *
- * <p>The format version is 1. Integers are big-endian, checksums are CRC32C, and sizes are in
- * bytes. The marker has two identical pages of 4 KiB:
+ * <p>The format version is 1. From feature level 6, the marker has the version 2, with the same
+ * layout. Integers are big-endian, checksums are CRC32C, and sizes are in bytes. The marker has two
+ * identical pages of 4 KiB:
  *
  * <pre>
  * "CFSV" (4), format version (4), storage ID, volume ID, sequence number,

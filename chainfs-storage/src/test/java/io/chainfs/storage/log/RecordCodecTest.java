@@ -2,6 +2,7 @@ package io.chainfs.storage.log;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.chainfs.protocol.ChainFsException;
 import io.chainfs.storage.disk.CorruptDataException;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
@@ -26,7 +27,7 @@ class RecordCodecTest {
       payload.writerIndex(random.nextBoolean() ? length : random.nextInt(length));
       try {
         assertThat(transcodeRecords(payload).readableBytes()).isLessThan(3 * length);
-      } catch (CorruptDataException expected) {
+      } catch (CorruptDataException | ChainFsException expected) {
         corruptCount++;
       }
     }
@@ -52,7 +53,8 @@ class RecordCodecTest {
         && header.matchesPayload(batch.slice(BatchHeader.BYTES, header.payloadBytes()));
   }
 
-  private static ByteBuf transcodeRecords(ByteBuf payload) throws CorruptDataException {
+  private static ByteBuf transcodeRecords(ByteBuf payload)
+      throws CorruptDataException, ChainFsException {
     ByteBuf output = Unpooled.buffer(4096);
     RecordHandler encoder = new RecordCodec(output::ensureWritable);
     Object handler =

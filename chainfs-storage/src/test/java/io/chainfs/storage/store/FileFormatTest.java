@@ -100,7 +100,7 @@ class FileFormatTest {
     int checksumIndex = Disk.PAGE_BYTES - Integer.BYTES;
     try (DiskFile file = directory.open(VolumeMarker.NAME, Directory.Mode.SYNCHRONOUS)) {
       file.read(0, page.nioBuffer());
-      page.setInt(Integer.BYTES, 2);
+      page.setInt(Integer.BYTES, 3);
       page.setInt(checksumIndex, Checksums.compute(page, 0, checksumIndex));
       file.write(0, page.nioBuffer());
     }

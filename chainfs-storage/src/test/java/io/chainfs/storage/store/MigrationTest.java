@@ -94,7 +94,7 @@ class MigrationTest {
           new ReplicaFile(file, Version1Image.STORAGE_ID, name)
               .append(0, ReplicaFile.NO_CHECKSUMS, data, false);
       file.sync();
-      new VolumeMarker(Version1Image.STORAGE_ID, 5, 1, 0, "old").write(directory);
+      new VolumeMarker(Version1Image.STORAGE_ID, 5, 1, 0, "old", false).write(directory);
       return checksums;
     }
   }

@@ -4,6 +4,8 @@ import io.chainfs.metadata.service.context.ServingLoopContext;
 import io.chainfs.metadata.service.runtime.RequestClass;
 import io.chainfs.metadata.service.runtime.ServiceDependencies;
 import io.chainfs.protocol.ChainFsException;
+import io.chainfs.protocol.StorageMethods;
+import io.chainfs.protocol.message.Empty;
 import io.chainfs.protocol.message.ErrorCode;
 import io.chainfs.protocol.message.ServerLevel;
 import io.chainfs.protocol.message.UpgradeRequest;
@@ -72,7 +74,25 @@ public final class UpgradeHandler {
               "cannot finalize featureLevel=%d: a member was added during the query of the servers"
                   .formatted(level)));
     }
-    return context.commitFeatureLevel(level);
+    return context.commitFeatureLevel(level).thenCompose(committed -> notifyNodes());
+  }
+
+  /** A node that misses this call learns the level from its next heartbeat. */
+  private CompletableFuture<Void> notifyNodes() {
+    return CompletableFuture.allOf(
+        context.getView().getNodes().stream()
+            .filter(node -> !node.hasUnreachableSinceMillis())
+            .map(
+                node ->
+                    context
+                        .getRpcClient()
+                        .call(
+                            node.getAddress(),
+                            StorageMethods.RECORD_FEATURE_LEVEL,
+                            context.createAuthority(node.getStorageId()),
+                            ServerLevels.QUERY_TIMEOUT)
+                        .exceptionally(error -> Empty.getDefaultInstance()))
+            .toArray(CompletableFuture<?>[]::new));
   }
 
   /** Reads the joiners first, because another thread turns them into members. */
