@@ -14,6 +14,11 @@ public interface ClusterView {
   /** Returns the feature level that the log entries use, including uncommitted ones. */
   int getFeatureLevel();
 
+  /** Returns the feature level of the applied state, or 0 if the service has none. */
+  default int getAppliedFeatureLevel() {
+    return 0;
+  }
+
   /** Returns whether the storage node that reports {@code history} belongs to this cluster. */
   boolean isOwnNode(Authority history);
 

@@ -154,6 +154,11 @@ final class ServiceHost implements GroupMember.Service {
   }
 
   @Override
+  public int getAppliedFeatureLevel() {
+    return requireNonNull(service).getAppliedFeatureLevel();
+  }
+
+  @Override
   public boolean containsEntry(Authority history) {
     return requireNonNull(service).containsEntry(history);
   }

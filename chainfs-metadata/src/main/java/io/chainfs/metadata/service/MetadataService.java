@@ -202,6 +202,10 @@ public final class MetadataService {
     return clusterUuid;
   }
 
+  public int getAppliedFeatureLevel() {
+    return getState().getSummary().getFormatVersion();
+  }
+
   public int getFeatureLevel() {
     return leadership == null
         ? dependencies.getFeatureLevel(getState().getSummary())

@@ -40,6 +40,7 @@ public final class MemberDirectory implements AutoCloseable {
   static final String IDENTITY_FILE_NAME = "member.properties";
 
   static final String LOCK_FILE_NAME = "lock";
+  private static final int RAISING_FEATURE_LEVEL = 6;
   private static final String INCARNATION_PREFIX = "member-";
   private static final Logger LOG = LoggerFactory.getLogger(MemberDirectory.class);
 
@@ -51,6 +52,7 @@ public final class MemberDirectory implements AutoCloseable {
   private final CopyMarker copyMarker;
   private final RocksDbStore store;
   private volatile @Nullable MemberIdentity storedIdentity;
+  private volatile int formatVersion = MemberIdentity.FORMAT_VERSION;
 
   private MemberDirectory(
       Path root, FileChannel lockChannel, CopyMarker copyMarker, RocksDbStore store) {
@@ -120,7 +122,9 @@ public final class MemberDirectory implements AutoCloseable {
   public @Nullable MemberIdentity readIdentity() throws IOException {
     storedIdentity =
         DurableFiles.exists(getIdentityFile()) ? MemberIdentity.read(getIdentityFile()) : null;
-    if (storedIdentity == null) {
+    if (storedIdentity != null) {
+      formatVersion = Math.max(formatVersion, storedIdentity.formatVersion());
+    } else {
       // An interrupted format leaves an incarnation too, but one without a log.
       for (Path incarnation : listIncarnations(root)) {
         if (DurableFiles.exists(new IncarnationFiles(incarnation).getRaftDirectory())) {
@@ -136,7 +140,7 @@ public final class MemberDirectory implements AutoCloseable {
   }
 
   public void writeIdentity(MemberIdentity identity) throws IOException {
-    identity.write(getIdentityFile());
+    identity.write(getIdentityFile(), formatVersion);
     storedIdentity = identity;
   }
 
@@ -149,6 +153,14 @@ public final class MemberDirectory implements AutoCloseable {
   public void recordClusterUuid(String clusterUuid) throws IOException {
     if (!clusterUuid.isEmpty()) {
       writeIdentity(requireNonNull(storedIdentity).withClusterUuid(clusterUuid));
+    }
+  }
+
+  /** Raises the format version if earlier releases cannot apply the committed level. */
+  public void recordFeatureLevel(int level) throws IOException {
+    if (level >= RAISING_FEATURE_LEVEL && formatVersion < MemberIdentity.RAISED_FORMAT_VERSION) {
+      formatVersion = MemberIdentity.RAISED_FORMAT_VERSION;
+      writeIdentity(requireNonNull(storedIdentity));
     }
   }
 

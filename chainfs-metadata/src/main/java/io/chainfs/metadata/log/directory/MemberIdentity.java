@@ -38,6 +38,10 @@ public record MemberIdentity(
     List<GroupPeer> founders,
     long foundingIndex) {
   static final int FORMAT_VERSION = 2;
+
+  /** Has the same keys. Releases up to 0.5.0 refuse it before they open the Raft log. */
+  static final int RAISED_FORMAT_VERSION = 3;
+
   private static final String CHECKSUM_KEY = "checksum";
 
   public enum Origin {
@@ -92,7 +96,7 @@ public record MemberIdentity(
       if ((version != 1 || checksum != null) && !computeChecksum(properties).equals(checksum)) {
         throw new IllegalArgumentException("checksum mismatch");
       }
-      if (version > FORMAT_VERSION) {
+      if (version > RAISED_FORMAT_VERSION) {
         throw new ChainFsException(
             ErrorCode.UNSUPPORTED_VERSION,
             file + " has format.version=" + version + ", which is not supported");
@@ -122,9 +126,9 @@ public record MemberIdentity(
     }
   }
 
-  void write(Path file) throws IOException {
+  void write(Path file, int version) throws IOException {
     Properties properties = new Properties();
-    properties.setProperty("format.version", Integer.toString(FORMAT_VERSION));
+    properties.setProperty("format.version", Integer.toString(version));
     properties.setProperty("cluster.uuid", clusterUuid);
     properties.setProperty("cluster.id", clusterId);
     properties.setProperty("member.id", memberId);

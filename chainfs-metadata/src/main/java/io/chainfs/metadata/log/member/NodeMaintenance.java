@@ -64,6 +64,7 @@ final class NodeMaintenance {
     applyNanosAtSnapshot = log.getApplyNanos();
     witnessAddresses = sampleWitnesses();
     recordClusterUuid();
+    recordFeatureLevel();
   }
 
   List<String> getWitnessAddresses() {
@@ -128,12 +129,17 @@ final class NodeMaintenance {
     }
   }
 
-  /** Returns whether the sample has changed. */
+  private void recordFeatureLevel() throws IOException {
+    context.directory().recordFeatureLevel(context.queryState(ClusterView::getAppliedFeatureLevel));
+  }
+
+  /** Returns whether the sample has changed. Also records the feature level. */
   private boolean refreshWitnesses() throws IOException {
     if (System.nanoTime() - witnessRefreshNanos < WITNESS_REFRESH_NANOS) {
       return false;
     }
     witnessRefreshNanos = System.nanoTime();
+    recordFeatureLevel();
     List<String> previousAddresses = witnessAddresses;
     witnessAddresses = sampleWitnesses();
     return !witnessAddresses.equals(previousAddresses);
