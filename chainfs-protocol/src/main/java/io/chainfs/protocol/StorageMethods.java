@@ -93,6 +93,10 @@ public final class StorageMethods {
   public static final RpcMethod<Authority, Empty> RECORD_FEATURE_LEVEL =
       new RpcMethod<>(571, "RecordFeatureLevel", Role.NODE, Authority.parser(), Empty.parser());
 
+  /** Fails with {@code CHECKSUM_MISMATCH} after it has found and repaired damage. */
+  public static final RpcMethod<Empty, Empty> VERIFY_JOURNAL =
+      new RpcMethod<>(572, "VerifyJournal", Role.ADMIN, Empty.parser(), Empty.parser());
+
   public static final RpcMethod<FollowReplicaRequest, FollowReplicaResponse> FOLLOW_REPLICA =
       new RpcMethod<>(
           580,

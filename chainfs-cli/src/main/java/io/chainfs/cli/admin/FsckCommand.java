@@ -20,7 +20,10 @@ public final class FsckCommand extends ClientCommand {
   @Parameters(arity = "0..1", paramLabel = "PATH", description = "Default: /.")
   String path = "/";
 
-  @Option(names = "--verify", description = "Also read every replica from its disk.")
+  @Option(
+      names = "--verify",
+      description =
+          "Also read every replica from its disk. For an administrator and /, also the journals.")
   boolean verify;
 
   @Mixin OutputOptions output;

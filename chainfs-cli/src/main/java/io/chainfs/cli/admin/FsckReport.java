@@ -4,6 +4,7 @@ import io.chainfs.cli.support.IoConsumer;
 import io.chainfs.cli.support.OutputOptions;
 import io.chainfs.protocol.message.BlockProblem;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -62,6 +63,7 @@ final class FsckReport {
   private final IoConsumer<Problem> printer;
   private final Map<String, Long> blockCountsByProblem = new HashMap<>();
   private final Set<Long> reportedBlockIds = new HashSet<>();
+  private final List<String> journalProblems = new ArrayList<>();
   private long fileCount;
   private long blockCount;
   private long undecidedCount;
@@ -71,11 +73,15 @@ final class FsckReport {
   }
 
   boolean isHealthy() {
-    return reportedBlockIds.isEmpty();
+    return reportedBlockIds.isEmpty() && journalProblems.isEmpty();
   }
 
   long getProblemCount() {
     return reportedBlockIds.size();
+  }
+
+  void addJournalProblems(List<String> problems) {
+    journalProblems.addAll(problems);
   }
 
   void addTotals(long files, long blocks) {
@@ -117,6 +123,7 @@ final class FsckReport {
 
   /** Prints the totals as text, and returns them as properties of the JSON object. */
   Map<String, Object> summarize(OutputOptions output, boolean verify) {
+    journalProblems.forEach(output::printTextLine);
     if (!verify) {
       output.printTextLine(
           "No content was read, so only known damage is listed. 'fsck --verify' reads every replica.");
@@ -161,7 +168,9 @@ final class FsckReport {
         "unverified_block_count",
         unverifiedCount,
         "under_replicated_block_count",
-        underReplicatedCount);
+        underReplicatedCount,
+        "journal_problems",
+        journalProblems);
   }
 
   private static String classifyProblem(BlockProblem problem) {

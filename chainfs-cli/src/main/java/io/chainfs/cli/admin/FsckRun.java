@@ -60,6 +60,9 @@ final class FsckRun {
       return;
     }
     long directoryId = status.get().fileId();
+    if (verify && root.path().equals("/") && isUnrestricted(directoryId)) {
+      report.addJournalProblems(JournalCheck.listProblems(admin));
+    }
     UsageInfo usage = getUsage();
     boolean scansAll = prefersScan(directoryId, usage);
     if (scansAll && root.path().equals("/")) {
@@ -93,8 +96,12 @@ final class FsckRun {
         && (usage.getSnapshotBytes() > 0
             || usage.getFileCount()
                 >= admin.getClusterSummary().getBlockCount() / SCANNED_BLOCKS_PER_CALL)
-        && checkPage(createScanRequest(directoryId).setStartBlockId(Long.MAX_VALUE))
-            .getUnrestricted();
+        && isUnrestricted(directoryId);
+  }
+
+  private boolean isUnrestricted(long directoryId) throws IOException {
+    return checkPage(createScanRequest(directoryId).setStartBlockId(Long.MAX_VALUE))
+        .getUnrestricted();
   }
 
   private void scanTree(long directoryId, UsageInfo usage) throws IOException {

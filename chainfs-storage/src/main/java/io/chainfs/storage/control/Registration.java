@@ -190,6 +190,7 @@ final class Registration {
         .setRack(settings.get(NodeSettings.RACK))
         .setDurableSequence(store.getDurableSequence())
         .setJournalLost(store.isJournalLost())
+        .setJournalDamaged(directories.isJournalDamaged())
         .setJournalFileSystem(DirectorySets.encode(located))
         .setVolumeMissing(directories.isVolumeMissing())
         .addAllDirectories(DirectorySets.listPaths(set))

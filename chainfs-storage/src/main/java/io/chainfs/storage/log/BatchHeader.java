@@ -6,6 +6,7 @@ import io.chainfs.storage.disk.DiskFile;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.io.IOException;
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -52,8 +53,8 @@ record BatchHeader(long salt, long position, long sequence, int payloadBytes, in
     return (BYTES + payloadBytes + Disk.PAGE_BYTES - 1) & -Disk.PAGE_BYTES;
   }
 
-  /** Blocks while it searches a range of a file for a batch after {@code position}. */
-  static boolean hasLaterBatch(DiskFile file, long start, long end, long salt, long position)
+  /** Returns the position of the first batch after {@code position} in a range. Blocks. */
+  static OptionalLong findLaterBatch(DiskFile file, long start, long end, long salt, long position)
       throws IOException {
     long limit = Math.min(end, file.getSize() & -Disk.PAGE_BYTES);
     ByteBuf pages = Unpooled.wrappedBuffer(new byte[(int) Math.min(MAX_BATCH_BYTES, end)]);
@@ -63,11 +64,11 @@ record BatchHeader(long salt, long position, long sequence, int payloadBytes, in
       for (int index = 0; index < length; index += Disk.PAGE_BYTES) {
         BatchHeader header = parse(pages, index);
         if (header != null && header.salt == salt && header.position > position) {
-          return true;
+          return OptionalLong.of(header.position);
         }
       }
     }
-    return false;
+    return OptionalLong.empty();
   }
 
   boolean matchesPayload(ByteBuf payload) {

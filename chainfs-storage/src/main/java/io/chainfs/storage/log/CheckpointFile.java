@@ -130,6 +130,11 @@ final class CheckpointFile {
     }
   }
 
+  /** Checks the checksums of the whole file. */
+  void verifyBatches() throws IOException {
+    while (readBatch() > 0) {}
+  }
+
   /** Reads the next payload into {@link #batch} and returns its length. */
   private int readBatch() throws IOException {
     try {

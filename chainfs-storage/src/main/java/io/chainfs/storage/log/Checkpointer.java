@@ -1,8 +1,11 @@
 package io.chainfs.storage.log;
 
+import io.chainfs.protocol.ChainFsException;
+import io.chainfs.protocol.message.ErrorCode;
 import io.chainfs.storage.disk.Directory;
 import io.chainfs.storage.disk.Disk;
 import io.chainfs.storage.disk.ResourceExhaustedException;
+import io.chainfs.storage.disk.RetryableIoException;
 import io.chainfs.storage.volume.Volume;
 import io.chainfs.transport.EventLoop;
 import io.micrometer.core.instrument.Counter;
@@ -11,9 +14,13 @@ import io.netty.buffer.ByteBuf;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Bounds replay by periodically writing a shard's state and extents, but no replica bytes. */
 public final class Checkpointer {
@@ -26,6 +33,8 @@ public final class Checkpointer {
     List<Consumer<RecordHandler>> writeState(RecordHandler records);
   }
 
+  private static final Logger LOG = LoggerFactory.getLogger(Checkpointer.class);
+
   /** Keeps checkpoints below about 3% of the written bytes. */
   private static final int LOG_BYTES_PER_CHECKPOINT_BYTE = 32;
 
@@ -35,6 +44,8 @@ public final class Checkpointer {
   private final StateWriter stateWriter;
   private final Consumer<IOException> errorListener;
   private final Counter checkpointCounter;
+  private @Nullable CheckpointHeader lastHeader;
+  private @Nullable CompletableFuture<Void> verification;
   private long lastClosedBytes;
   private long lastCheckpointBytes;
   private boolean running = true;
@@ -76,6 +87,51 @@ public final class Checkpointer {
     requests.add(request);
     log.sync();
     return request;
+  }
+
+  /** Replaces the first {@link #writeCheckpoint}, and repeats it after a retryable error. */
+  public CompletableFuture<Void> requestFirstCheckpoint() {
+    running = false;
+    return requestCheckpoint();
+  }
+
+  /**
+   * Verifies what a start would replay, or joins a running verification. After an error it writes a
+   * checkpoint, which makes those files unnecessary, and then fails with {@code CHECKSUM_MISMATCH}.
+   */
+  public CompletableFuture<Void> verifyLog() {
+    if (lastHeader == null || log.isStopped()) {
+      return CompletableFuture.completedFuture(null);
+    }
+    if (verification == null || verification.isDone()) {
+      verification =
+          LogVerifier.verifyLog(loop, volume, log, lastHeader)
+              .exceptionallyCompose(error -> repairLog(ChainFsException.from(error)));
+    }
+    return verification.copy();
+  }
+
+  private CompletableFuture<Void> repairLog(ChainFsException error) {
+    if (log.isStopped() || error.getCause() instanceof RetryableIoException) {
+      return CompletableFuture.failedFuture(error);
+    }
+    String message =
+        "the journal in %s was damaged, and a new checkpoint replaces that part: %s"
+            .formatted(
+                volume.getDisk().getName(),
+                Objects.requireNonNullElse(error.getCause(), error).getMessage());
+    LOG.warn("{}", message);
+    return requestCheckpoint()
+        .thenCompose(
+            written ->
+                CompletableFuture.failedFuture(
+                    new ChainFsException(ErrorCode.CHECKSUM_MISMATCH, message, error)));
+  }
+
+  /** Fails the pending requests. */
+  public void stop(ChainFsException cause) {
+    List<CompletableFuture<Void>> pendingRequests = List.copyOf(requests);
+    loop.execute(() -> pendingRequests.forEach(request -> request.completeExceptionally(cause)));
   }
 
   /** Applies to every later checkpoint. */
@@ -129,6 +185,7 @@ public final class Checkpointer {
                             checkpointCounter.increment();
                             log.getSegments()
                                 .setReplayStart(LogLayout.getSegmentNumber(header.startAddress()));
+                            lastHeader = header;
                             lastClosedBytes = closedBytes;
                             lastCheckpointBytes = checkpointBytes;
                             requests.subList(0, fulfilledRequests.size()).clear();

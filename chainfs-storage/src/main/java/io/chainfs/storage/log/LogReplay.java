@@ -12,16 +12,20 @@ import java.nio.file.NoSuchFileException;
 import java.util.List;
 import java.util.NavigableSet;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Blocking replay of one shard's checkpoint and log, and the state from which the log continues.
  */
 public final class LogReplay {
-  private final Directory directory;
+  private static final Logger LOG = LoggerFactory.getLogger(LogReplay.class);
 
+  private final Directory directory;
   private final NavigableSet<Integer> segmentNumbers;
   private final Set<Integer> freeSegmentNumbers = new TreeSet<>();
   private LogLayout layout;
@@ -40,7 +44,7 @@ public final class LogReplay {
     endAddress = LogLayout.toAddress(segmentNumbers.isEmpty() ? 0 : segmentNumbers.last() + 1, 0);
   }
 
-  /** Passes all durable records to the handler, or a prefix of them if some are lost. */
+  /** Passes all durable records to the handler, except those that are lost. */
   public LogReplay replayRecords(ReplayHandler handler) throws IOException {
     String name = LogLayout.getCheckpointName(layout.shardIndex());
     try (DiskFile file = directory.open(name, Directory.Mode.READ)) {
@@ -150,26 +154,73 @@ public final class LogReplay {
     ByteBuf previous = Unpooled.wrappedBuffer(new byte[oldLayout.getBatchCapacity()]).clear();
     long previousAddress = ReplayHandler.NO_ADDRESS;
     long address = checkpoint.startAddress();
-    do {
+    while (true) {
       address = oldLayout.normalizeAddress(address);
+      BatchHeader header = null;
       try (DiskFile file = openSegment(oldLayout, LogLayout.getSegmentNumber(address))) {
-        while (LogLayout.getOffset(address) < oldLayout.segmentBytes()
-            && readBatch(file, checkpoint.salt(), address, payload)) {
+        while (LogLayout.getOffset(address) < oldLayout.segmentBytes()) {
+          header = readBatch(file, checkpoint.salt(), address, payload);
+          if (header == null || !header.matchesPayload(payload)) {
+            break;
+          }
+          sequence = Math.max(sequence, header.sequence());
           RecordCodec.decodeRecords(previous, previousAddress, handler, false);
           previousAddress = address + BatchHeader.BYTES;
           address += BatchHeader.getPaddedBytes(payload.readableBytes());
           previous.clear().writeBytes(payload);
         }
       }
-    } while (LogLayout.getOffset(address) == oldLayout.segmentBytes());
+      if (LogLayout.getOffset(address) == oldLayout.segmentBytes()) {
+        continue;
+      }
+      OptionalLong nextAddress = findLaterBatch(oldLayout, checkpoint.salt(), address);
+      if (nextAddress.isEmpty()) {
+        break;
+      }
+      RecordCodec.decodeRecords(previous, previousAddress, handler, false);
+      previous.clear();
+      boolean adjacent =
+          header != null
+              && nextAddress.getAsLong()
+                  == oldLayout.normalizeAddress(
+                      address + BatchHeader.getPaddedBytes(header.payloadBytes()));
+      replayDamagedBatch(header, payload, address, adjacent, handler);
+      address = nextAddress.getAsLong();
+    }
 
     Set<Integer> referencedNumbers = handler.listReferencedSegments();
     RecordCodec.decodeRecords(previous, ReplayHandler.NO_ADDRESS, handler, false);
-    requireNoLaterBatch(oldLayout, checkpoint.salt(), address);
-    freeSegmentNumbers.addAll(
-        segmentNumbers.headSet(LogLayout.getSegmentNumber(checkpoint.startAddress())));
-    freeSegmentNumbers.removeAll(referencedNumbers);
-    endAddress = address;
+    if (lossReason == null) {
+      freeSegmentNumbers.addAll(
+          segmentNumbers.headSet(LogLayout.getSegmentNumber(checkpoint.startAddress())));
+      freeSegmentNumbers.removeAll(referencedNumbers);
+      endAddress = address;
+    }
+  }
+
+  /**
+   * @param adjacent whether the next batch that replay has found directly follows this one
+   */
+  private void replayDamagedBatch(
+      @Nullable BatchHeader header,
+      ByteBuf payload,
+      long address,
+      boolean adjacent,
+      ReplayHandler handler)
+      throws IOException {
+    String damage =
+        "%s is corrupt before the log's tail, at offset=%d"
+            .formatted(
+                layout.getSegmentName(LogLayout.getSegmentNumber(address)),
+                LogLayout.getOffset(address));
+    if (header != null
+        && DamagedBatch.replayRecords(header, payload, address + BatchHeader.BYTES, handler)
+        && adjacent) {
+      sequence = Math.max(sequence, header.sequence());
+      LOG.warn("{}, but only in the bytes of replicas", damage);
+    } else if (lossReason == null) {
+      lossReason = damage;
+    }
   }
 
   private DiskFile openSegment(LogLayout oldLayout, int number) throws IOException {
@@ -184,26 +235,23 @@ public final class LogReplay {
     return file;
   }
 
-  /** Returns whether an intact batch starts at {@code address}, and reads its payload. */
-  private boolean readBatch(DiskFile file, long salt, long address, ByteBuf payload)
-      throws IOException {
+  /** Returns null unless a batch's header is at {@code address}. Reads its payload unverified. */
+  private static @Nullable BatchHeader readBatch(
+      DiskFile file, long salt, long address, ByteBuf payload) throws IOException {
     long offset = LogLayout.getOffset(address);
     file.read(offset, ByteBuffer.wrap(payload.array(), 0, BatchHeader.BYTES));
     BatchHeader header = BatchHeader.parse(payload, 0);
     if (header == null || header.salt() != salt || header.position() != address) {
-      return false;
+      return null;
     }
     file.read(
         offset + BatchHeader.BYTES, ByteBuffer.wrap(payload.array(), 0, header.payloadBytes()));
-    if (!header.matchesPayload(payload.setIndex(0, header.payloadBytes()))) {
-      return false;
-    }
-    sequence = Math.max(sequence, header.sequence());
-    return true;
+    payload.setIndex(0, header.payloadBytes());
+    return header;
   }
 
   /** A batch is written only after its predecessor is durable, so no batch follows a torn one. */
-  private void requireNoLaterBatch(LogLayout oldLayout, long salt, long address)
+  private OptionalLong findLaterBatch(LogLayout oldLayout, long salt, long address)
       throws IOException {
     int lastNumber = LogLayout.getSegmentNumber(address);
     for (int number : segmentNumbers.tailSet(lastNumber)) {
@@ -211,12 +259,12 @@ public final class LogReplay {
       long end =
           number == lastNumber ? oldLayout.segmentBytes() : 2L * oldLayout.getBatchCapacity();
       try (DiskFile file = directory.open(layout.getSegmentName(number), Directory.Mode.READ)) {
-        if (BatchHeader.hasLaterBatch(file, start, end, salt, address)) {
-          throw new CorruptDataException(
-              "%s is corrupt before the log's tail, at offset=%d"
-                  .formatted(layout.getSegmentName(lastNumber), LogLayout.getOffset(address)));
+        OptionalLong laterAddress = BatchHeader.findLaterBatch(file, start, end, salt, address);
+        if (laterAddress.isPresent()) {
+          return laterAddress;
         }
       }
     }
+    return OptionalLong.empty();
   }
 }

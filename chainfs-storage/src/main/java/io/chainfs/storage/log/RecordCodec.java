@@ -6,6 +6,9 @@ import io.chainfs.protocol.ChainFsException;
 import io.chainfs.protocol.message.ErrorCode;
 import io.chainfs.storage.disk.CorruptDataException;
 import io.netty.buffer.ByteBuf;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
 
 /** Encodes the records that it handles, and decodes batches of them. */
 final class RecordCodec implements RecordHandler {
@@ -124,13 +127,35 @@ final class RecordCodec implements RecordHandler {
           decodeDataRecord(payload, payload.readerIndex() - 1, address, handler);
           continue;
         }
-        Runnable application = decodeRecord(type, payload.readLong(), payload, handler);
+        Consumer<ReplayHandler> application = decodeRecord(type, payload.readLong(), payload);
         if (type == VERSION_1_APPEND || !appendsOnly) {
-          application.run();
+          application.accept(handler);
         }
       }
     } catch (IndexOutOfBoundsException | IllegalArgumentException error) {
       throw new CorruptDataException("malformed record at index=" + payload.readerIndex(), error);
+    }
+  }
+
+  /** Returns the index of each data record, or none if {@code payload} is malformed. */
+  static List<Integer> locateDataRecords(ByteBuf payload) {
+    List<Integer> indexes = new ArrayList<>();
+    try {
+      while (payload.isReadable()) {
+        int index = payload.readerIndex();
+        int type = payload.readByte();
+        if (type == DataRecord.APPEND_TYPE || type == DataRecord.RELOCATION_TYPE) {
+          indexes.add(index);
+          payload
+              .readerIndex(index + DataRecord.HEADER_BYTES)
+              .skipBytes(payload.getInt(index + DataRecord.LENGTH_INDEX));
+        } else {
+          decodeRecord(type, payload.readLong(), payload);
+        }
+      }
+      return indexes;
+    } catch (IndexOutOfBoundsException | IllegalArgumentException | ChainFsException malformed) {
+      return List.of();
     }
   }
 
@@ -152,56 +177,57 @@ final class RecordCodec implements RecordHandler {
         payload.getInt(start + DataRecord.PREVIOUS_INDEX) == DataRecord.NO_PREVIOUS_RECORD);
   }
 
-  private static Runnable decodeRecord(int type, long key, ByteBuf input, ReplayHandler handler)
+  private static Consumer<ReplayHandler> decodeRecord(int type, long key, ByteBuf input)
       throws ChainFsException {
     return switch (type) {
       case CREATE -> {
         ByteBuf body = input.readSlice(24);
-        yield () -> handler.createReplica(key, body.readLong(), body.readLong(), body.readLong());
+        yield handler ->
+            handler.createReplica(key, body.readLong(), body.readLong(), body.readLong());
       }
       case STAMP -> {
         long stamp = input.readLong();
-        yield () -> handler.setStamp(key, stamp);
+        yield handler -> handler.setStamp(key, stamp);
       }
       case DEMOTE -> {
         long replicaId = input.readLong();
-        yield () -> handler.demoteReplica(key, replicaId);
+        yield handler -> handler.demoteReplica(key, replicaId);
       }
       case VERSION_1_APPEND -> {
         int offset = input.readInt();
         ByteBuf data = input.readSlice(input.readInt());
-        yield () -> handler.appendBytes(key, offset, data, ReplayHandler.NO_ADDRESS, false);
+        yield handler -> handler.appendBytes(key, offset, data, ReplayHandler.NO_ADDRESS, false);
       }
       case FILE_LENGTH -> {
         int fileLength = input.readInt();
         int[] checksums = new int[input.readUnsignedShort()];
         input.readSlice(Integer.BYTES * checksums.length).nioBuffer().asIntBuffer().get(checksums);
-        yield () -> handler.setFileLength(key, fileLength, checksums);
+        yield handler -> handler.setFileLength(key, fileLength, checksums);
       }
       case SEAL -> {
         ByteBuf body = input.readSlice(8);
-        yield () -> handler.sealReplica(key, body.readInt(), body.readInt());
+        yield handler -> handler.sealReplica(key, body.readInt(), body.readInt());
       }
-      case FINALIZE -> () -> handler.finalizeReplica(key);
-      case DAMAGE -> () -> handler.markDamaged(key);
-      case DELETE -> () -> handler.deleteReplica(key);
+      case FINALIZE -> handler -> handler.finalizeReplica(key);
+      case DAMAGE -> handler -> handler.markDamaged(key);
+      case DELETE -> handler -> handler.deleteReplica(key);
       case EXTENT -> {
         ByteBuf body = input.readSlice(12);
-        yield () -> handler.addExtent(key, body.readLong(), body.readInt());
+        yield handler -> handler.addExtent(key, body.readLong(), body.readInt());
       }
       case SHARD -> {
         long sequence = input.readLong();
-        yield () -> handler.setShardSequence((int) key, sequence);
+        yield handler -> handler.setShardSequence((int) key, sequence);
       }
       case NODE, VERSION_1_NODE -> {
         long term = type == NODE ? input.readLong() : 0;
         boolean journalLost = input.readBoolean();
         String clusterId = input.readSlice(input.readUnsignedShort()).toString(UTF_8);
-        yield () -> handler.setNodeState(clusterId, key, term, journalLost);
+        yield handler -> handler.setNodeState(clusterId, key, term, journalLost);
       }
       case VOLUME -> {
         long sequence = input.readLong();
-        yield () -> handler.setVolumeSequence(key, sequence);
+        yield handler -> handler.setVolumeSequence(key, sequence);
       }
       // The batch's checksum is valid, so this is no damage.
       default ->

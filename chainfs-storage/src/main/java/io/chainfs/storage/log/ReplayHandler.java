@@ -12,6 +12,12 @@ public interface ReplayHandler extends RecordHandler {
   void appendBytes(
       long instanceId, int blockOffset, ByteBuf data, long address, boolean startsExtent);
 
+  /**
+   * The next record is a data record whose checksum has failed, and only its length is certain.
+   * Returns false if the arguments do not fit a replica, in which case the record is skipped.
+   */
+  boolean markRecordDamaged(long instanceId, int blockOffset, int length);
+
   /** A relocation follows, which repeats all bytes that the replica's file lacks. */
   void discardLoggedBytes(long instanceId);
 

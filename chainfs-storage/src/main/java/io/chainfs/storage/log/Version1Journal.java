@@ -55,7 +55,7 @@ public record Version1Journal(
         position += BatchHeader.getPaddedBytes(header.payloadBytes());
       }
       if (position < snapshotPosition
-          || BatchHeader.hasLaterBatch(file, 0, journalBytes, salt, position)) {
+          || BatchHeader.findLaterBatch(file, 0, journalBytes, salt, position).isPresent()) {
         throw new CorruptDataException(
             "journal is corrupt before its tail, at position=" + position);
       }

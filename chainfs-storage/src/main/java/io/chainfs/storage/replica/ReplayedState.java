@@ -104,7 +104,12 @@ public final class ReplayedState implements ReplayHandler {
         content -> {
           // Only a version 1 journal repeats bytes that its checkpoint has.
           int overlapBytes = content.buffer.getEnd() - blockOffset;
-          if (overlapBytes < 0) {
+          if (overlapBytes < 0 && address != NO_ADDRESS) {
+            // A record is lost. Reads of its extent fail, and the other chunks stay readable.
+            markDamaged(instanceId);
+            addRecord(content, address, blockOffset, true);
+            addRecord(content, address, blockOffset + data.readableBytes(), true);
+          } else if (overlapBytes < 0) {
             markDamaged(instanceId);
             content.discardDamagedSuffix();
           } else if (address != NO_ADDRESS) {
@@ -113,6 +118,24 @@ public final class ReplayedState implements ReplayHandler {
             content.buffer.appendCopy(data, overlapBytes, data.readableBytes() - overlapBytes);
           }
         });
+  }
+
+  @Override
+  public boolean markRecordDamaged(long instanceId, int blockOffset, int length) {
+    ReplayedReplica replica = replicasByInstanceId.get(instanceId);
+    if (replica == null) {
+      return false;
+    }
+    // An append starts at the end of the replica. A merged record and a relocation end there.
+    int end = replica.content.buffer.getEnd();
+    if (blockOffset != end && blockOffset + length != end) {
+      return false;
+    }
+    if (!mayBeTruncated(instanceId)) {
+      markLengthIntact(instanceId);
+    }
+    markDamaged(instanceId);
+    return true;
   }
 
   @Override

@@ -84,6 +84,10 @@ public final class RequestRouter {
         StorageMethods.GET_WITNESSED_HISTORY,
         (peer, request) -> completedFuture(access.getWitnessedHistory()));
     server.register(StorageMethods.LIST_STALLS, (peer, request) -> listStalls(request));
+    server.register(
+        StorageMethods.VERIFY_JOURNAL,
+        (peer, request) ->
+            shards.callAll(shard -> shard.getStore().verifyJournal()).thenApply(all -> request));
     server.register(StorageMethods.PING, (peer, request) -> completedFuture(request));
     registerProbeHandler(server, access);
   }

@@ -25,6 +25,12 @@ record JournalScan(
     return new JournalScan(directory, names, directory.getLocation(), directory.getSpace());
   }
 
+  boolean hasJournalFiles() {
+    return fileNames.stream()
+        .anyMatch(
+            name -> name.equals(Version1Journal.NAME) || LogLayout.parseShardIndex(name) >= 0);
+  }
+
   /** Deletes the checkpoints and segments. Runs on an I/O thread. */
   JournalScan deleteJournal() throws IOException {
     List<String> remainingNames = new ArrayList<>();

@@ -50,6 +50,11 @@ public final class NodeDirectories {
     return !nodeState.listMissingVolumeIds().isEmpty();
   }
 
+  /** Returns whether an acceptance would overwrite the files of a damaged journal. */
+  public boolean isJournalDamaged() {
+    return nodeState.isJournalDamaged();
+  }
+
   /** Returns whether the node's own files show that a directory may be a bare mount point. */
   public boolean isChanged() {
     return isVolumeMissing() || volumes.hasUnformattedVolume() || nodeState.isJournalLost();

@@ -41,6 +41,7 @@ final class NodeStateRecorder implements VolumeSet.Registry {
   private long journalId;
   private boolean directoriesAccepted;
   private boolean formatRaised;
+  private boolean journalDamaged;
 
   NodeStateRecorder(
       EventLoop loop, SegmentedLog log, long storageId, VolumeSet volumes, NodeState state) {
@@ -125,6 +126,15 @@ final class NodeStateRecorder implements VolumeSet.Registry {
     state = newState;
     newState.writeRecord(log.getEncoder());
     return log.sync().thenRun(() -> durableState = newState);
+  }
+
+  /** Returns whether the files of a damaged journal are still unchanged. */
+  boolean isJournalDamaged() {
+    return journalDamaged;
+  }
+
+  void setJournalDamaged(boolean journalDamaged) {
+    this.journalDamaged = journalDamaged;
   }
 
   /** Applies to every later marker. */

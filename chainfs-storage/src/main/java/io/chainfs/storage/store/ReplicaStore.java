@@ -71,7 +71,8 @@ public interface ReplicaStore {
 
   /**
    * Starts file writes, verification and the removal of stale files, once the leader has accepted
-   * the node. Until then a directory may be a bare mount point. Idempotent.
+   * the node. Until then a directory may be a bare mount point, and a damaged journal stays
+   * unchanged. Idempotent.
    */
   void acceptDirectories();
 
@@ -149,6 +150,12 @@ public interface ReplicaStore {
    * available afterward. Fails if an error shows nothing about the replica.
    */
   CompletableFuture<Boolean> verifyReplica(long replicaId, long suffixBytes);
+
+  /**
+   * Reads the part of the journal that a start would replay. Damage is repaired, and then reported
+   * as {@code CHECKSUM_MISMATCH}.
+   */
+  CompletableFuture<Void> verifyJournal();
 
   /** Sets the space, replica, disk and sync fields, and starts a new measurement interval. */
   void collectLoad(NodeLoad.Builder load);

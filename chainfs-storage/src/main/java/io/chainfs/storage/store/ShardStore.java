@@ -50,6 +50,7 @@ import org.slf4j.LoggerFactory;
 final class ShardStore implements ReplicaStore, SegmentedLog.Listener, StoredReplica.Owner {
   private static final Logger LOG = LoggerFactory.getLogger(ShardStore.class);
   private static final Duration MAINTENANCE_INTERVAL = Duration.ofSeconds(1);
+  private static final Duration JOURNAL_VERIFICATION_INTERVAL = Duration.ofHours(1);
 
   /** Lets the log repeat its write in the space that the deletion has freed. */
   private static final Duration DELETION_SPACE_TIMEOUT = Volume.RETRY_DELAY.multipliedBy(2);
@@ -80,6 +81,10 @@ final class ShardStore implements ReplicaStore, SegmentedLog.Listener, StoredRep
   private @Nullable ChainFsException stopCause;
   private @Nullable CompletableFuture<Void> closed;
   private @Nullable CompletableFuture<Void> formatRaised;
+
+  /** Completes when the restored state has replaced a damaged journal, if there is one. */
+  private CompletableFuture<Void> journalReplaced = CompletableFuture.completedFuture(null);
+
   private boolean started;
 
   /**
@@ -179,17 +184,23 @@ final class ShardStore implements ReplicaStore, SegmentedLog.Listener, StoredRep
     return lifecycle;
   }
 
-  /** Completes when a restart would find the restored state, and no longer the previous one. */
+  /**
+   * Completes when a restart would find the restored state, and no longer the previous one. With
+   * {@code journalDamaged}, that is left to {@link #acceptDirectories}.
+   */
   CompletableFuture<Void> commitRestoredState(
-      long journalId, Map<Long, Long> volumeSequences, boolean hasRaisedFormat) {
+      long journalId,
+      Map<Long, Long> volumeSequences,
+      boolean hasRaisedFormat,
+      boolean journalDamaged) {
     if (hasRaisedFormat) {
       // The registration updates the markers.
       useRaisedFormat();
       formatRaised = CompletableFuture.completedFuture(null);
     }
     nodeState.restoreDirectories(journalId, volumeSequences);
-    return checkpointer
-        .writeCheckpoint()
+    nodeState.setJournalDamaged(journalDamaged);
+    return (journalDamaged ? log.sync() : checkpointer.writeCheckpoint())
         .exceptionallyCompose(
             error -> CompletableFuture.failedFuture(stopCause == null ? error : stopCause));
   }
@@ -203,6 +214,7 @@ final class ShardStore implements ReplicaStore, SegmentedLog.Listener, StoredRep
     started = true;
     partitions.start();
     runMaintenance();
+    scheduleJournalVerification();
     LOG.info(
         "Opened shardIndex={} of storageId={} with replicaCount={}",
         stores.indexOf(this),
@@ -293,16 +305,24 @@ final class ShardStore implements ReplicaStore, SegmentedLog.Listener, StoredRep
 
   @Override
   public void acceptDirectories() {
-    if (stopCause == null && directoriesAccepted.complete(null)) {
-      nodeState.recordAcceptance();
-      unavailableReplicas.setVerificationEnabled(true);
+    if (stopCause == null && nodeState.isJournalDamaged()) {
+      nodeState.setJournalDamaged(false);
+      journalReplaced = checkpointer.requestFirstCheckpoint();
     }
+    journalReplaced.thenRun(
+        () -> {
+          if (stopCause == null && directoriesAccepted.complete(null)) {
+            nodeState.recordAcceptance();
+            unavailableReplicas.setVerificationEnabled(true);
+          }
+        });
   }
 
   @Override
   public CompletableFuture<Void> completeRegistration(String clusterId, long minimumSequence) {
     acceptDirectories();
-    return nodeState.completeRegistration(clusterId, minimumSequence);
+    return journalReplaced.thenCompose(
+        replaced -> nodeState.completeRegistration(clusterId, minimumSequence));
   }
 
   @Override
@@ -427,6 +447,19 @@ final class ShardStore implements ReplicaStore, SegmentedLog.Listener, StoredRep
   }
 
   @Override
+  public CompletableFuture<Void> verifyJournal() {
+    return checkpointer.verifyLog();
+  }
+
+  private void scheduleJournalVerification() {
+    if (stopCause == null) {
+      loop.schedule(
+          JOURNAL_VERIFICATION_INTERVAL,
+          () -> verifyJournal().whenComplete((verified, error) -> scheduleJournalVerification()));
+    }
+  }
+
+  @Override
   public boolean isLogSaturated() {
     return signal.isSaturated(logBudget);
   }
@@ -536,6 +569,7 @@ final class ShardStore implements ReplicaStore, SegmentedLog.Listener, StoredRep
     partitions.stop();
     unavailableReplicas.setVerificationEnabled(false);
     log.stop(cause);
+    checkpointer.stop(cause);
     unfinalized.getWriters().forEach(writer -> writer.abandon(cause));
   }
 

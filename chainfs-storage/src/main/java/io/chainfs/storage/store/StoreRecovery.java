@@ -32,6 +32,9 @@ import org.slf4j.LoggerFactory;
  * Opens the stores of a node: replays the logs, scans the data directories, reconciles the two, and
  * writes a checkpoint for each shard. That of shard 0 comes last and commits a format or migration.
  * Nothing that the previous state needs is changed earlier, so a crash at any step is harmless.
+ *
+ * <p>The checkpoints over a damaged journal wait until the leader has accepted the node, because a
+ * repaired disk or a later release may be able to read it.
  */
 final class StoreRecovery {
   private static final Logger LOG = LoggerFactory.getLogger(StoreRecovery.class);
@@ -46,6 +49,7 @@ final class StoreRecovery {
   private final AtomicInteger closedShardCount = new AtomicInteger();
   private int shardCount;
   private long storageId;
+  private boolean journalDamaged;
 
   private final class Shard {
     private final int index;
@@ -179,6 +183,7 @@ final class StoreRecovery {
 
   private CompletableFuture<Void> restoreStores(JournalScan journal) {
     Reconciler.JournalState journalState = classifyJournal();
+    journalDamaged = journalState == Reconciler.JournalState.LOST && journal.hasJournalFiles();
     if (storageId == 0) {
       storageId = loop.getRandom().nextLong(1, Long.MAX_VALUE);
       LOG.info("Formatting {} with storageId={}", journalDisk.getName(), storageId);
@@ -225,7 +230,8 @@ final class StoreRecovery {
                       .commitRestoredState(
                           journalId,
                           shard.state.getVolumeSequences(),
-                          shard.index == 0 && isFormatRaised());
+                          shard.index == 0 && isFormatRaised(),
+                          journalDamaged);
                 });
     return runForEach(listOtherShards(), restoration)
         .thenCompose(unused -> runForEach(shards.subList(0, 1), restoration));
@@ -323,7 +329,9 @@ final class StoreRecovery {
 
   private CompletableFuture<List<ReplicaStore>> startStores(JournalScan journal) {
     List<ShardStore> stores = shards.stream().map(Shard::getStore).toList();
-    return call(journalDisk, directory -> journal.removeObsoleteFiles(shardCount))
+    return call(
+            journalDisk,
+            directory -> journalDamaged ? journal : journal.removeObsoleteFiles(shardCount))
         .thenCompose(
             unused ->
                 runForEach(shards, shard -> shard.runStep(() -> shard.getStore().start(stores))))

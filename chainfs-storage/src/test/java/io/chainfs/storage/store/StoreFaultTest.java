@@ -197,7 +197,7 @@ class StoreFaultTest {
       case "wiped" -> {
         fixture.journalDisk.wipe();
       }
-      default -> fixture.flipBitOfLoggedBytes(1, 9000);
+      default -> fixture.zeroPageOfLoggedBytes(1, 9000);
     }
     fixture.openStore();
     fixture.restartAfterPowerLoss();

@@ -23,6 +23,7 @@ import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -170,6 +171,15 @@ public final class StoreFixture implements ReplicaStore.Listener {
   void flipBitOfLoggedBytes(long blockId, int offset) {
     String name = findLogSegment(blockId, offset);
     journalDisk.flipBit(name, findLoggedBytes(name, blockId, offset));
+  }
+
+  /** Zeroes the page with the log record that starts at {@code offset} of a block. */
+  void zeroPageOfLoggedBytes(long blockId, int offset) {
+    String name = findLogSegment(blockId, offset);
+    byte[] content = journalDisk.readFile(name).clone();
+    int start = findLoggedBytes(name, blockId, offset) & -Disk.PAGE_BYTES;
+    Arrays.fill(content, start, start + Disk.PAGE_BYTES, (byte) 0);
+    journalDisk.replaceFile(name, content);
   }
 
   /** Returns the name of the segment whose record starts at {@code offset} of a block. */

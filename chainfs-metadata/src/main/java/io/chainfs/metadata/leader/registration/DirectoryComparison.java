@@ -19,8 +19,8 @@ import java.util.UUID;
  * recorded set or a superset, and only an operator removes or changes an element.
  *
  * <p>A data directory that is older than the journal records is a changed element. An older journal
- * is a rollback, which needs no operator. A node that loses its mounts, its address and its host
- * name at once looks new.
+ * is a rollback, which needs no operator, unlike a damaged one. A node that loses its mounts, its
+ * address and its host name at once looks new.
  *
  * @param record the node's committed record, its tombstone's location, or the default instance
  * @param displacedNodes the stopped nodes whose address or directories the node would take
@@ -80,6 +80,10 @@ record DirectoryComparison(
   List<String> listDifferences() {
     List<String> differences =
         new ArrayList<>(compareSets(record).orElseGet(this::listDifferencesWithoutSet));
+    // A repeated request of the recorded boot has been accepted.
+    if (request.getJournalDamaged() && request.getBootId() != record.getBootId()) {
+      differences.add("its journal is damaged, and an acceptance would overwrite it");
+    }
     for (NodeRecord node : displacedNodes) {
       differences.add(
           "it would replace storageId=%d at %s".formatted(node.getStorageId(), node.getAddress()));

@@ -229,6 +229,7 @@ public final class RegistrationService {
         request.toBuilder()
             .clearLoad()
             .clearVolumeMissing()
+            .clearJournalDamaged()
             .setDeclaredReplacement(!comparison.displacedNodes().isEmpty());
     if (request.hasExpectedBootId() && request.getBootId() != ownBootId) {
       if (combinedBootId != 0 && request.getExpectedBootId() != combinedBootId) {

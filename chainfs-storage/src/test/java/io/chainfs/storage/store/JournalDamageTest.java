@@ -1,0 +1,179 @@
+package io.chainfs.storage.store;
+
+import static io.chainfs.protocol.Checksums.CHUNK_BYTES;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.chainfs.protocol.ChainFsException;
+import io.chainfs.protocol.message.ErrorCode;
+import io.chainfs.storage.disk.SimulatedDisk;
+import io.chainfs.storage.replica.Replica;
+import io.chainfs.testing.ExpectedFailure;
+import java.time.Duration;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+/** Damage in the part of the journal that a start replays. */
+class JournalDamageTest {
+  private static final int RECORD_BYTES = 1000;
+  private static final int RECORD_COUNT = 20;
+  private static final int REPLICA_BYTES = RECORD_COUNT * RECORD_BYTES;
+
+  private final StoreFixture fixture = createFixture();
+  private final SimulatedDisk disk = fixture.journalDisk;
+
+  @Test
+  void damagedRecordCostsOnlyItsOwnChunks() throws ChainFsException {
+    writeReplicas();
+    fixture.losePower();
+    fixture.flipBitOfLoggedBytes(1, 0);
+    fixture.openStore();
+
+    assertThat(fixture.store.isJournalLost()).isFalse();
+    assertThat(fixture.getReplica(1).isDamaged()).isTrue();
+    assertChunksReadable(1, CHUNK_BYTES);
+    fixture.assertIntact(2, REPLICA_BYTES);
+  }
+
+  @Test
+  void sealedReplicasOutlastALostBatch() throws ChainFsException {
+    writeReplicas();
+    fixture.simulation.await(fixture.getReplica(2).seal(REPLICA_BYTES));
+    fixture.losePower();
+    fixture.zeroPageOfLoggedBytes(1, 6000);
+    fixture.openStore();
+
+    assertThat(fixture.store.isJournalLost()).isTrue();
+    StoreFixture.verifyChunks(
+        1, 0, CHUNK_BYTES, fixture.simulation.await(fixture.getReplica(1).read(0, CHUNK_BYTES)));
+    assertChunksReadable(1, 2 * CHUNK_BYTES);
+    fixture.assertIntact(2, REPLICA_BYTES);
+  }
+
+  @Test
+  @ExpectedFailure("replicaId=2 is available")
+  void openReplicaOutlastsALostBatchOfAnotherReplica() throws ChainFsException {
+    writeReplicas();
+    fixture.losePower();
+    fixture.zeroPageOfLoggedBytes(1, 6000);
+    fixture.openStore();
+
+    fixture.assertIntact(2, REPLICA_BYTES);
+  }
+
+  @Test
+  void noFlippedBitGivesWrongBytesOrAShorterAvailableReplica() throws ChainFsException {
+    writeReplicas();
+    fixture.closeStore();
+    SimulatedDisk.Snapshot intactJournal = disk.takeSnapshot();
+    SimulatedDisk.Snapshot intactData = fixture.getDataDisk().takeSnapshot();
+    SplittableRandom random = new SplittableRandom(1);
+    int lossCount = 0;
+    for (int trial = 0; trial < 300; trial++) {
+      fixture.losePower();
+      disk.rollBack(intactJournal);
+      fixture.getDataDisk().rollBack(intactData);
+      String name = fixture.findLogSegment(1, random.nextInt(RECORD_COUNT) * RECORD_BYTES);
+      int pageOffset = random.nextInt(disk.getFileSize(name)) & -CHUNK_BYTES;
+      disk.flipBit(name, pageOffset + random.nextInt(random.nextBoolean() ? 100 : CHUNK_BYTES));
+      fixture.openStore();
+      lossCount += fixture.store.isJournalLost() ? 1 : 0;
+      for (long replicaId = 1; replicaId <= 2; replicaId++) {
+        Replica replica = fixture.getReplica(replicaId);
+        if (replica != null && replica.isAvailable()) {
+          fixture.assertIntact(replicaId, REPLICA_BYTES);
+        }
+      }
+    }
+    assertThat(lossCount).isBetween(1, 200);
+  }
+
+  @Test
+  void damagedJournalStaysReadableUntilItIsAccepted() throws ChainFsException {
+    writeReplicas();
+    fixture.losePower();
+    String name = fixture.findLogSegment(1, 6000);
+    byte[] intactSegment = disk.readFile(name).clone();
+    fixture.zeroPageOfLoggedBytes(1, 6000);
+    for (int startCount = 0; startCount < 2; startCount++) {
+      fixture.openStoreWithoutLeader();
+      fixture.simulation.runFor(Duration.ofSeconds(30));
+      assertThat(fixture.store.getDirectories().isJournalDamaged()).isTrue();
+      fixture.closeStore();
+    }
+
+    disk.replaceFile(name, intactSegment);
+    fixture.startStore();
+
+    fixture.assertIntact(1, REPLICA_BYTES);
+    fixture.assertIntact(2, REPLICA_BYTES);
+  }
+
+  @Test
+  void verificationFindsAndRepairsDamageThatNoReadVisits() throws ChainFsException {
+    writeReplicas();
+    fixture.simulation.await(fixture.store.verifyJournal());
+    disk.flipBit(fixture.findLogSegment(1, 6000), CHUNK_BYTES);
+
+    assertThat(fixture.simulation.awaitFailure(fixture.store.verifyJournal()).getCode())
+        .isEqualTo(ErrorCode.CHECKSUM_MISMATCH);
+
+    fixture.simulation.await(fixture.store.verifyJournal());
+    fixture.restartAfterPowerLoss();
+    fixture.assertIntact(1, REPLICA_BYTES);
+    fixture.assertIntact(2, REPLICA_BYTES);
+  }
+
+  @Test
+  void damagedCheckpointIsReplacedWithinAnHour() throws ChainFsException {
+    fixture.createReplica(2, RECORD_BYTES, false);
+    disk.flipBit("checkpoint", 100);
+
+    fixture.simulation.runFor(Duration.ofMinutes(61));
+    fixture.restartAfterPowerLoss();
+
+    fixture.assertIntact(2, RECORD_BYTES);
+  }
+
+  @Test
+  void verificationBesideWritesFindsNoDamage() throws ChainFsException {
+    Replica replica = fixture.createReplica(1, RECORD_BYTES, false);
+    for (int round = 0; round < 40; round++) {
+      StoreFixture.appendContent(replica, 150_000, false);
+      CompletableFuture<Void> verification = fixture.store.verifyJournal();
+      fixture.appendDurably(replica, 150_000, false);
+      fixture.simulation.await(verification);
+    }
+    assertThat(fixture.getCount("chainfs.storage.checkpoints")).isGreaterThan(2);
+  }
+
+  /** No checkpoint follows the first record. */
+  private static StoreFixture createFixture() {
+    StoreFixture fixture = new StoreFixture(1, 1);
+    fixture.settings.put("storage.journal.size", "2MiB");
+    fixture.settings.put("storage.journal.max.size", "16MiB");
+    fixture.settings.put("storage.cache.size", "16MiB");
+    fixture.settings.put("storage.rewrite.delay", "1h");
+    return fixture.startStore();
+  }
+
+  /** Interleaves the records of the sealed replica 1 and the open replica 2. */
+  private void writeReplicas() throws ChainFsException {
+    Replica sealed = fixture.createReplica(1, RECORD_BYTES, false);
+    Replica open = fixture.createReplica(2, RECORD_BYTES, false);
+    for (int index = 1; index < RECORD_COUNT; index++) {
+      fixture.appendDurably(sealed, RECORD_BYTES, false);
+      fixture.appendDurably(open, RECORD_BYTES, false);
+    }
+    fixture.simulation.await(sealed.seal(REPLICA_BYTES));
+  }
+
+  private void assertChunksReadable(long replicaId, int offset) {
+    int length = REPLICA_BYTES - offset;
+    StoreFixture.verifyChunks(
+        replicaId,
+        offset,
+        length,
+        fixture.simulation.await(fixture.getReplica(replicaId).read(offset, length)));
+  }
+}
