@@ -121,7 +121,13 @@ class AdminCommandsIT {
   @Test
   void backupRestoresLostMetadata(@TempDir Path backupDirectory) throws IOException {
     createFile("/saved");
-    runner.expectSuccess("admin", "backup", backupDirectory);
+    runner.expectSuccess("access-key", "create", "alice");
+    try (ChainFsClient client = ChainFsClient.connect(CLUSTER.getUri());
+        OutputStream log = client.create("/open-in-backup")) {
+      runner.expectSuccess("admin", "backup", backupDirectory);
+      log.write('x');
+    }
+    createFile("/later");
     LocalCluster cluster = CLUSTER.getCluster();
     Path dataDirectory = cluster.getNode("metadata-0").getDataDirectory();
     cluster.kill();
@@ -138,7 +144,8 @@ class AdminCommandsIT {
     assertThat(withoutList.output()).contains(cluster.getNode("storage-0").getAddress());
 
     assertThat(ClusterRestore.restoreFirstMember(cluster, backupDirectory))
-        .contains("modes, owners, quotas and retention policies return", "block-ID");
+        .contains("modes, owners, quotas and retention policies return", "block-ID")
+        .contains("May be shortened: /open-in-backup", "who still need one: alice");
     cluster.start();
 
     assertThat(runner.expectSuccess("cat", "/saved")).isEqualTo("x");

@@ -104,6 +104,13 @@ final class RestoreOptions {
         report.lostHostCount(),
         describeMissingEntries(report.witnessedLogIndex() - report.logIndex()),
         report.openFileCount());
+    report.possiblyShortenedPaths().forEach(path -> output.println("May be shortened: " + path));
+    output.println("All multipart uploads are aborted.");
+    if (!report.accessKeyUsers().isEmpty()) {
+      output.println(
+          "All access keys are deleted. Run 'chainfs access-key create' for those of these users who still need one: "
+              + String.join(", ", report.accessKeyUsers()));
+    }
   }
 
   private static String describeMissingEntries(long entryCount) {

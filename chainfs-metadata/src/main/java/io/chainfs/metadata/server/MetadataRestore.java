@@ -28,6 +28,7 @@ import java.security.SecureRandom;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -40,6 +41,8 @@ public final class MetadataRestore implements MemberFormatter.Restorer {
    *
    * @param logTerm 0 for a backup
    * @param witnessedLogIndex the highest index that a storage node has seen
+   * @param possiblyShortenedPaths the open files, if the nodes have seen a later state
+   * @param accessKeyUsers the users whose access keys were deleted
    */
   public record Report(
       String clusterId,
@@ -52,7 +55,9 @@ public final class MetadataRestore implements MemberFormatter.Restorer {
       int openFileCount,
       int storageNodeCount,
       long lostHostCount,
-      long witnessedLogIndex) {}
+      long witnessedLogIndex,
+      List<String> possiblyShortenedPaths,
+      List<String> accessKeyUsers) {}
 
   /** Ends a restore that has no list of nodes, and has those of its source. */
   public static final class MissingNodeListException extends IOException {
@@ -154,7 +159,9 @@ public final class MetadataRestore implements MemberFormatter.Restorer {
             state.getOpenFiles().size(),
             survey.nodes().size(),
             survey.countLostHosts(),
-            survey.witnessedLogIndex());
+            survey.witnessedLogIndex(),
+            survey.sourceOutdated() ? listOpenPaths(state) : List.of(),
+            RestorePreparation.listAccessKeyUsers(store));
     byte[] tokenKey = new byte[BlockTokens.KEY_BYTES];
     new SecureRandom().nextBytes(tokenKey);
     RestorePreparation.prepareStore(
@@ -165,6 +172,15 @@ public final class MetadataRestore implements MemberFormatter.Restorer {
         ByteString.copyFrom(tokenKey),
         System.currentTimeMillis());
     return ClusterIdentity.getUuid(summary);
+  }
+
+  private static List<String> listOpenPaths(MetadataState state) {
+    return state.getOpenFiles().values().stream()
+        .filter(file -> !file.hasStaging())
+        .map(file -> state.getPath(file.getFileId()))
+        .filter(Objects::nonNull)
+        .sorted()
+        .toList();
   }
 
   private RestoreSurvey.Result surveyNodes(MetadataState state, String clusterId)

@@ -10,6 +10,7 @@ import io.chainfs.protocol.Limits;
 import io.chainfs.protocol.StorageMethods;
 import io.chainfs.protocol.message.Authority;
 import io.chainfs.protocol.message.ErrorCode;
+import io.chainfs.protocol.message.ReplicaLocation;
 import io.chainfs.protocol.message.SurveyNodeRequest;
 import io.chainfs.protocol.message.SurveyNodeResponse;
 import io.chainfs.transport.rpc.RpcClient;
@@ -46,9 +47,14 @@ public final class RestoreSurvey {
    * @param floor the value from which the log index and all identifiers but block IDs continue
    * @param blockFloor the value from which block IDs continue
    * @param witnessedLogIndex the highest index that a node has seen
+   * @param sourceOutdated whether a node has seen a log entry or a block that the source lacks
    */
   public record Result(
-      List<NodeRecord> nodes, long floor, long blockFloor, long witnessedLogIndex) {
+      List<NodeRecord> nodes,
+      long floor,
+      long blockFloor,
+      long witnessedLogIndex,
+      boolean sourceOutdated) {
     public long countLostHosts() {
       return nodes.stream()
           .filter(node -> node.getAbsence() == NodeAbsence.ABSENCE_LOST)
@@ -65,6 +71,7 @@ public final class RestoreSurvey {
   private final NodeList nodeList;
   private final Map<Long, SurveyNodeResponse> answersByStorageId = new TreeMap<>();
   private final Map<String, String> errorsByAddress = new TreeMap<>();
+  private final Set<String> queriedAddresses = new TreeSet<>();
   private final List<String> problems = new ArrayList<>();
 
   public RestoreSurvey(StateView source, String clusterId, NodeList nodeList) {
@@ -73,13 +80,40 @@ public final class RestoreSurvey {
     this.nodeList = nodeList;
   }
 
-  /** Queries the nodes of the list and of the source. Runs on the loop of {@code client}. */
+  /**
+   * Queries the nodes of the list and of the source, and those that the answers name. Runs on the
+   * loop of {@code client}.
+   */
   public CompletableFuture<Void> queryNodes(RpcClient client) {
-    return CompletableFuture.allOf(
-        Stream.concat(
+    List<String> addresses =
+        Stream.of(
                 nodeList.addresses().stream(),
-                source.getNodes().stream().map(NodeRecord::getAddress))
+                source.getNodes().stream().map(NodeRecord::getAddress),
+                streamOmittedAddresses())
+            .flatMap(stream -> stream)
             .distinct()
+            .filter(address -> !queriedAddresses.contains(address))
+            .toList();
+    queriedAddresses.addAll(addresses);
+    return addresses.isEmpty()
+        ? CompletableFuture.completedFuture(null)
+        : queryAddresses(client, addresses).thenCompose(answered -> queryNodes(client));
+  }
+
+  /**
+   * Returns the nodes that an answer names, and that neither are in the source nor have answered.
+   */
+  private Stream<String> streamOmittedAddresses() {
+    return answersByStorageId.values().stream()
+        .flatMap(answer -> answer.getKnownNodesList().stream())
+        .filter(node -> source.getNode(node.getStorageId()) == null)
+        .filter(node -> !answersByStorageId.containsKey(node.getStorageId()))
+        .map(ReplicaLocation::getAddress);
+  }
+
+  private CompletableFuture<Void> queryAddresses(RpcClient client, List<String> addresses) {
+    return CompletableFuture.allOf(
+        addresses.stream()
             .map(
                 address ->
                     client
@@ -115,15 +149,19 @@ public final class RestoreSurvey {
     List<NodeRecord> nodes = new ArrayList<>();
     silentNodes.forEach(node -> nodes.add(classifySilentNode(node)));
     answersByStorageId.forEach((storageId, answer) -> nodes.add(createRecord(storageId, answer)));
+    long witnessedLogIndex =
+        answersByStorageId.values().stream()
+            .mapToLong(answer -> answer.getHistory().getLogIndex())
+            .max()
+            .orElse(0);
     Result result =
         new Result(
             nodes,
             floor,
             Math.max(floor, findMaxBlockId() + floorIncrement),
-            answersByStorageId.values().stream()
-                .mapToLong(answer -> answer.getHistory().getLogIndex())
-                .max()
-                .orElse(0));
+            witnessedLogIndex,
+            witnessedLogIndex > source.getAppliedIndex()
+                || findMaxBlockId() > source.getSummary().getLastBlockId());
     if (result.countLostHosts() >= Limits.REPLICA_COUNT && !nodeList.acceptDataLoss()) {
       problems.add(
           "lostHostCount=%d hosts may hold all replicas of a block; start more nodes, or add --accept-data-loss"
@@ -180,11 +218,12 @@ public final class RestoreSurvey {
     errorsByAddress.put(address, error.toResponse().getMessage());
   }
 
-  /** An address that only the operator knows gets a record, so that the leader counts its loss. */
+  /** An address that the source lacks gets a record, so that the leader counts its loss. */
   private List<NodeRecord> listSilentNodes(long floor) {
     List<NodeRecord> nodes = new ArrayList<>(source.getNodes());
     nodes.removeIf(node -> answersByStorageId.containsKey(node.getStorageId()));
     Set<String> unknownAddresses = new TreeSet<>(nodeList.addresses());
+    streamOmittedAddresses().forEach(unknownAddresses::add);
     unknownAddresses.retainAll(errorsByAddress.keySet());
     nodes.stream()
         .filter(node -> !node.getReplaced())

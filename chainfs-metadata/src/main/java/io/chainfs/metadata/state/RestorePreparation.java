@@ -15,15 +15,23 @@ import io.chainfs.metadata.state.command.Reclaimer;
 import io.chainfs.metadata.state.command.Tables;
 import io.chainfs.metadata.state.store.StateListener;
 import io.chainfs.protocol.Limits;
+import io.chainfs.protocol.message.AccessKey;
 import io.chainfs.protocol.message.WriterHandle;
 import java.util.List;
 
 /**
  * Separates a restored offline store from the history that the restore discards. The two share no
- * identifier, registration, lease, open block, queued deletion or token key.
+ * identifier, registration, lease, open block, queued deletion, token key, access key or multipart
+ * upload.
  */
 public final class RestorePreparation {
   private RestorePreparation() {}
+
+  /** Returns the users whose access keys {@link #prepareStore} would delete. */
+  public static List<String> listAccessKeyUsers(KeyValueStore store) {
+    return new Tables(store, 0)
+        .accessKeys.listAllKeys().stream().map(AccessKey::getUser).distinct().sorted().toList();
+  }
 
   /**
    * Raises the store to the current feature level. {@code floor} becomes the applied index and the
@@ -57,7 +65,14 @@ public final class RestorePreparation {
             .addCommands(Command.newBuilder().setActivateTokenKey(tokenKey));
     tables.leases.getFiles().values().forEach(file -> entry.addCommands(createRevocation(file)));
     // Only the revocation of a deleted file can fail, and reclamation ends that lease.
-    new CommandDispatcher(tables, new Reclaimer(tables)).applyCommands(entry.build());
+    CommandDispatcher dispatcher = new CommandDispatcher(tables, new Reclaimer(tables));
+    dispatcher.applyCommands(entry.build());
+    // The discarded history may have deleted a key, or replaced a part under the same ETag.
+    tables.accessKeys.removeAllKeys();
+    while (!tables.uploads.listExpiredUploads(0, 1).isEmpty()) {
+      dispatcher.applyCommands(
+          entry.clearCommands().addCommands(Command.newBuilder().setExpireUploads(0)).build());
+    }
     dropCopyTargets(tables);
     // Inventory comparison quarantines these replicas, which the discarded history may count.
     tables.nodes.getNodes().forEach(node -> tables.replicas.clearDeletions(node.getStorageId()));

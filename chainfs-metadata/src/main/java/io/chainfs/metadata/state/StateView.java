@@ -6,6 +6,7 @@ import io.chainfs.metadata.message.NodeRecord;
 import io.chainfs.metadata.message.OpenFile;
 import io.chainfs.metadata.state.store.ClusterIdentity;
 import io.chainfs.protocol.ChainFsException;
+import io.chainfs.protocol.SnapshotMethods;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.function.Predicate;
@@ -45,6 +46,17 @@ public interface StateView extends ReplicaView {
 
   /** Returns null if the file or one of its ancestors is deleted. */
   @Nullable String getPath(long fileId);
+
+  /**
+   * Like {@link #getPath}. A block that has left its file is named by the snapshots that keep it.
+   */
+  default @Nullable String findBlockPath(BlockRecord block) {
+    if (block.getSnapshotRootId() == 0) {
+      return getPath(block.getFileId());
+    }
+    String root = getPath(block.getSnapshotRootId());
+    return ("/".equals(root) ? "" : root) + "/" + SnapshotMethods.DIRECTORY_NAME;
+  }
 
   /** Returns whether the file has the ID of a writer that may resume it. */
   boolean isResumable(long fileId);

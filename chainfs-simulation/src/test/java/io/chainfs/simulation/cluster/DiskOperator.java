@@ -81,10 +81,21 @@ public final class DiskOperator {
                     change ->
                         change
                             .filter(isAcceptable)
-                            .map(node -> acceptChange(node, acceptsDataLoss).thenRun(() -> {}))
+                            .map(this::acceptUnlessNeeded)
                             .orElse(CompletableFuture.completedFuture(null)))
             : CompletableFuture.completedFuture(null);
     check.whenComplete((result, error) -> simulation.schedule(CHECK_INTERVAL, this::checkHost));
+  }
+
+  /** Gives up quarantined replicas, but no block of a file. */
+  private CompletableFuture<Void> acceptUnlessNeeded(NodeInfo node) {
+    return acceptChange(node, acceptsDataLoss)
+        .thenRun(() -> {})
+        .exceptionallyCompose(
+            error ->
+                String.valueOf(error.getMessage()).contains("quarantined replicaId")
+                    ? acceptChange(node, /* acceptDataLoss= */ true).thenRun(() -> {})
+                    : CompletableFuture.failedFuture(error));
   }
 
   private boolean mayBeWaiting() {

@@ -1,5 +1,7 @@
 package io.chainfs.simulation.invariant;
 
+import io.chainfs.metadata.message.BlockRecord;
+import io.chainfs.metadata.state.StateView;
 import io.chainfs.protocol.AdminMethods;
 import io.chainfs.protocol.Limits;
 import io.chainfs.protocol.message.ListNodesRequest;
@@ -213,11 +215,28 @@ public final class Liveness {
             host ->
                 host.listReplicas().stream()
                     .filter(replica -> !referencedIds.contains(replica.getReplicaId()))
+                    .filter(replica -> !isKeptForAnOperator(host, replica))
                     .map(
                         replica ->
                             "%s keeps the unreferenced replicaId=%d"
                                 .formatted(host, replica.getReplicaId())))
         .findFirst();
+  }
+
+  /** A quarantined replica whose bytes no block is known to have waits for a purge. */
+  private boolean isKeptForAnOperator(StorageHost host, Replica replica) {
+    StateView state = cluster.getMetadataHosts().get(0).readState();
+    BlockRecord block = state.getBlock(replica.getBlockId());
+    boolean unique =
+        block == null
+            ? !replica.isSealed() || replica.getReplicaId() <= state.getSummary().getRestoreFloor()
+            : replica.getLength() > block.getLength();
+    return unique
+        && !state.getSummary().hasReversibleRestoreMillis()
+        && state
+            .listQuarantine(host.getStore().getStorageId(), replica.getReplicaId() - 1, 1)
+            .stream()
+            .anyMatch(record -> record.getReplica().getReplicaId() == replica.getReplicaId());
   }
 
   private Optional<String> findWrongContent(List<Block> blocks) {

@@ -224,6 +224,7 @@ class RestoreScenarioTest extends Scenario {
       cluster.getStorageHosts().get(1).start();
     }
 
+    host.getOperator().watchHost(/* acceptDataLoss= */ restored);
     simulation.runUntil(host::isReady);
     simulation.await(cluster.getDefaultClient().getClient().createDirectories("/later", 0755));
   }

@@ -10,7 +10,6 @@ import io.chainfs.protocol.message.HeartbeatRequest;
 import io.chainfs.protocol.message.HeartbeatResponse;
 import io.chainfs.protocol.message.NodeLoad;
 import io.chainfs.storage.access.AccessControl;
-import io.chainfs.storage.disk.FormatVersion;
 import io.chainfs.storage.shard.ShardSet;
 import io.chainfs.storage.store.ReplicaStore;
 import io.chainfs.transport.EventLoop;
@@ -322,7 +321,8 @@ final class Membership {
     }
     leaderIgnoresProbeRequests = !response.hasTimeMillis();
     witnessHistory(response.getAuthority());
-    recordFeatureLevel(response.getAuthority());
+    registration.recordFeatureLevel(response.getAuthority());
+    store.getDirectories().getKnownNodes().setNodes(response.getKnownNodesList());
     shards.runOnAll(shard -> shard.applyResponse(request, response));
     if (request.getDraining()
         && (request.getLoad().getStreamCount() == 0 || !response.getLeavePipelines())) {
@@ -338,13 +338,6 @@ final class Membership {
     long delayMillis =
         Math.max(MIN_HEARTBEAT_INTERVAL.toMillis(), urgent ? 0 : response.getIntervalMillis());
     heartbeatTimer = loop.schedule(Duration.ofMillis(delayMillis), this::sendHeartbeat);
-  }
-
-  /** Requires a registration. Completes when the node's files have the level's format version. */
-  CompletableFuture<Void> recordFeatureLevel(Authority authority) {
-    return authority.getFeatureLevel() >= FormatVersion.RAISING_FEATURE_LEVEL
-        ? store.raiseFormatVersion()
-        : CompletableFuture.completedFuture(null);
   }
 
   private void witnessHistory(Authority authority) {

@@ -17,6 +17,7 @@ import io.chainfs.protocol.message.UpdateReplicasRequest;
 import io.chainfs.storage.access.AccessControl;
 import io.chainfs.storage.access.ClusterReference;
 import io.chainfs.storage.command.ReplicaSurvey;
+import io.chainfs.storage.disk.FormatVersion;
 import io.chainfs.storage.shard.Shard;
 import io.chainfs.storage.shard.ShardSet;
 import io.chainfs.storage.store.NodeDirectories;
@@ -96,6 +97,7 @@ final class Registration {
               return response
                   .setMaxBlockId(
                       parts.stream().mapToLong(SurveyNodeResponse::getMaxBlockId).max().orElse(0))
+                  .addAllKnownNodes(directories.getKnownNodes().listNodes())
                   .setHistory(access.getWitnessedHistory())
                   .setTimeMillis(loop.currentTimeMillis())
                   .setAddress(TransportSettings.getAdvertisedAddress(settings))
@@ -104,6 +106,13 @@ final class Registration {
                   .setShardCount(shards.getShardCount())
                   .build();
             });
+  }
+
+  /** Requires an accepted node. Completes when its files have the level's format version. */
+  CompletableFuture<Void> recordFeatureLevel(Authority authority) {
+    return authority.getFeatureLevel() >= FormatVersion.RAISING_FEATURE_LEVEL
+        ? store.raiseFormatVersion()
+        : CompletableFuture.completedFuture(null);
   }
 
   private String getHost() {
@@ -287,7 +296,8 @@ final class Registration {
         .thenCompose(
             completed -> {
               access.joinCluster(response.getAuthority());
-              return store.completeRegistration(clusterId, sequence);
+              return recordFeatureLevel(response.getAuthority())
+                  .thenCompose(recorded -> store.completeRegistration(clusterId, sequence));
             });
   }
 }

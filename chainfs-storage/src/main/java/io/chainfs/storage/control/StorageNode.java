@@ -122,7 +122,7 @@ public final class StorageNode {
         StorageMethods.RECORD_FEATURE_LEVEL,
         (peer, authority) -> {
           access.checkCommand(authority);
-          return membership
+          return registration
               .recordFeatureLevel(authority)
               .thenApply(recorded -> Empty.getDefaultInstance());
         });

@@ -8,6 +8,7 @@
  * checkpoint, checkpoint-SHARD  the state and extents of a shard's unfinalized replicas
  * zeros-SHARD                   the next segment of a growing log
  * reserve                       space that is freed when the file system is full
+ * nodes                         a SurveyNodeResponse with only known_nodes
  * </pre>
  *
  * <p>The format version is 2. From feature level 6, the checkpoint of shard 0 has the version 3,

@@ -1,5 +1,6 @@
 package io.chainfs.storage.store;
 
+import io.chainfs.protocol.message.ReplicaLocation;
 import io.chainfs.storage.disk.Directory;
 import io.chainfs.storage.disk.Disk;
 import io.chainfs.storage.log.LogLayout;
@@ -15,14 +16,20 @@ record JournalScan(
     Directory directory,
     List<String> fileNames,
     Directory.Location location,
-    Directory.Space space) {
+    Directory.Space space,
+    List<ReplicaLocation> knownNodes) {
   /** Runs on an I/O thread. */
   static JournalScan scanDirectory(Disk disk, Directory directory) throws IOException {
     VolumeScan.acquireDirectory(disk, directory, "journal.lock");
     List<String> names =
         directory.listFiles().stream().filter(name -> !Character.isDigit(name.charAt(0))).toList();
     ObsoleteFiles.deleteFiles(disk, directory, names);
-    return new JournalScan(directory, names, directory.getLocation(), directory.getSpace());
+    return new JournalScan(
+        directory,
+        names,
+        directory.getLocation(),
+        directory.getSpace(),
+        KnownNodes.readFile(directory));
   }
 
   boolean hasJournalFiles() {
@@ -42,7 +49,7 @@ record JournalScan(
       }
     }
     directory.sync();
-    return new JournalScan(directory, remainingNames, location, space);
+    return new JournalScan(directory, remainingNames, location, space, knownNodes);
   }
 
   /** Removes what a migration or an interrupted format has left. Runs on an I/O thread. */

@@ -17,18 +17,25 @@ import java.util.stream.Stream;
 public final class NodeDirectories {
   private final NodeDirectory journal;
   private final boolean journalOnSeparateMount;
+  private final KnownNodes knownNodes;
   private final VolumeSet volumes;
   private final NodeStateRecorder nodeState;
 
   NodeDirectories(
       NodeDirectory journal,
       boolean journalOnSeparateMount,
+      KnownNodes knownNodes,
       VolumeSet volumes,
       NodeStateRecorder nodeState) {
     this.journal = journal;
     this.journalOnSeparateMount = journalOnSeparateMount;
+    this.knownNodes = knownNodes;
     this.volumes = volumes;
     this.nodeState = nodeState;
+  }
+
+  public KnownNodes getKnownNodes() {
+    return knownNodes;
   }
 
   /** An empty data directory has the volume ID with which it would be formatted. */

@@ -83,7 +83,7 @@ public interface ReplicaStore {
   CompletableFuture<Void> completeRegistration(String clusterId, long minimumSequence);
 
   /**
-   * Only for shard 0 of a registered node. Completes when earlier releases refuse the journal and
+   * Only for shard 0 of an accepted node. Completes when earlier releases refuse the journal and
    * each working data directory. Idempotent.
    */
   CompletableFuture<Void> raiseFormatVersion();

@@ -97,6 +97,7 @@ final class ShardStore implements ReplicaStore, SegmentedLog.Listener, StoredRep
       VolumeSet volumes,
       NodeDirectory journal,
       boolean journalOnSeparateMount,
+      KnownNodes knownNodes,
       LogReplay replay,
       CheckpointHeader origin,
       NodeState initialState,
@@ -114,7 +115,8 @@ final class ShardStore implements ReplicaStore, SegmentedLog.Listener, StoredRep
     checkpointer =
         new Checkpointer(loop, logVolume, log, this::writeState, this::onLogError, meters);
     nodeState = new NodeStateRecorder(loop, log, storageId, volumes, initialState);
-    directories = new NodeDirectories(journal, journalOnSeparateMount, volumes, nodeState);
+    directories =
+        new NodeDirectories(journal, journalOnSeparateMount, knownNodes, volumes, nodeState);
     long cacheBytes = settings.get(StoreSettings.CACHE_SIZE) / shardCount;
     unfinalized = new UnfinalizedReplicas(loop::nanoTime, cacheBytes);
     journalBudget =

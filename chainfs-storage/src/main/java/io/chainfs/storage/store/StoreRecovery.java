@@ -202,6 +202,7 @@ final class StoreRecovery {
     long replayedId = shards.get(0).state.getJournalId();
     long journalId = replayedId != 0 ? replayedId : loop.getRandom().nextLong(1, Long.MAX_VALUE);
     NodeDirectory journalDirectory = describeJournal(journal, journalId);
+    KnownNodes knownNodes = new KnownNodes(loop, journalDisk, journal.knownNodes());
     NodeState nodeState = mergeNodeState(journalState == Reconciler.JournalState.LOST);
     Function<Shard, CompletableFuture<?>> restoration =
         shard ->
@@ -219,6 +220,7 @@ final class StoreRecovery {
                           volumes,
                           journalDirectory,
                           journal.location().separateMount(),
+                          knownNodes,
                           shard.replay,
                           createOrigin(shard, nodeState),
                           nodeState,

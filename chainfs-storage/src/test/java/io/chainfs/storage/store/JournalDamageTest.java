@@ -44,6 +44,7 @@ class JournalDamageTest {
     fixture.openStore();
 
     assertThat(fixture.store.isJournalLost()).isTrue();
+    assertThat(fixture.getReplica(1).isDamaged()).isTrue();
     StoreFixture.verifyChunks(
         1, 0, CHUNK_BYTES, fixture.simulation.await(fixture.getReplica(1).read(0, CHUNK_BYTES)));
     assertChunksReadable(1, 2 * CHUNK_BYTES);

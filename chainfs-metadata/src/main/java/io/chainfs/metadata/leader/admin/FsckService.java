@@ -10,7 +10,6 @@ import io.chainfs.metadata.state.namespace.Namespace;
 import io.chainfs.metadata.state.namespace.Permissions;
 import io.chainfs.protocol.ChainFsException;
 import io.chainfs.protocol.Limits;
-import io.chainfs.protocol.SnapshotMethods;
 import io.chainfs.protocol.message.BlockProblem;
 import io.chainfs.protocol.message.CheckFileRequest;
 import io.chainfs.protocol.message.CheckFileResponse;
@@ -24,7 +23,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.LongFunction;
 import java.util.function.Predicate;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Serves {@code CheckFile}, by path or by block ID. Reading a page's replicas can outlast any call,
@@ -154,7 +152,7 @@ final class FsckService {
           for (BlockProblem problem : problems) {
             BlockRecord block = view.getBlock(problem.getBlockId());
             if (block != null && filter.test(block)) {
-              String path = inTree.test(block) ? findPath(block) : null;
+              String path = inTree.test(block) ? view.findBlockPath(block) : null;
               response.addProblems(
                   problem.toBuilder().setPath(Objects.requireNonNullElse(path, "")));
             }
@@ -187,15 +185,6 @@ final class FsckService {
             .toList();
     return CompletableFuture.allOf(results.toArray(CompletableFuture<?>[]::new))
         .thenApply(unused -> results.stream().map(CompletableFuture::join).toList());
-  }
-
-  /** A block that has left its file is named by the snapshots that keep it. */
-  private @Nullable String findPath(BlockRecord block) {
-    if (block.getSnapshotRootId() == 0) {
-      return view.getPath(block.getFileId());
-    }
-    String root = view.getPath(block.getSnapshotRootId());
-    return ("/".equals(root) ? "" : root) + "/" + SnapshotMethods.DIRECTORY_NAME;
   }
 
   /** A block gets a stamp with its first committed pipeline. */

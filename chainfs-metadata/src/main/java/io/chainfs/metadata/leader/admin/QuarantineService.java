@@ -10,6 +10,7 @@ import io.chainfs.metadata.leader.restore.RestoredFileRecovery;
 import io.chainfs.metadata.leader.runtime.LeaderEvent;
 import io.chainfs.metadata.leader.runtime.LeaderRuntime;
 import io.chainfs.metadata.leader.runtime.LeaderSettings;
+import io.chainfs.metadata.message.BlockRecord;
 import io.chainfs.metadata.message.Command;
 import io.chainfs.metadata.message.NodeRecord;
 import io.chainfs.metadata.message.QuarantineRecord;
@@ -31,7 +32,10 @@ import io.chainfs.protocol.message.ListQuarantineResponse;
 import io.chainfs.protocol.message.PurgeQuarantineRequest;
 import io.chainfs.protocol.message.PurgeQuarantineResponse;
 import io.chainfs.protocol.message.QuarantinedReplica;
+import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
@@ -45,6 +49,13 @@ public final class QuarantineService {
   /** A larger quarantine suggests that the metadata is wrong. */
   private static final int MAX_UNCONFIRMED_PERCENT = 1;
 
+  private static final Duration POLL_DURATION = Duration.ofSeconds(2);
+
+  /** The cursor of a purge, without the fields that change between two polls. */
+  private record PurgeCursor(long storageId, long replicaId) {}
+
+  private final Map<PurgeCursor, CompletableFuture<PurgeQuarantineResponse>> runningPurges =
+      new HashMap<>();
   private final LeaderRuntime runtime;
   private final StateView view;
   private final NodeRegistry registry;
@@ -82,7 +93,37 @@ public final class QuarantineService {
                 .awaitReadBarrier(RequestClass.BULK)
                 .thenCompose(confirmed -> checkInventoriesCompared())
                 .thenCompose(compared -> checkRestoreComplete())
-                .thenCompose(complete -> purgeBatch(request)));
+                .thenCompose(complete -> pollPurge(request)));
+  }
+
+  /**
+   * Reading the retained replicas can outlast any call. An empty batch then makes the caller repeat
+   * its request, which joins the running batch.
+   */
+  private CompletableFuture<PurgeQuarantineResponse> pollPurge(PurgeQuarantineRequest request) {
+    QuarantinedReplica startAfter = request.getStartAfter();
+    PurgeCursor cursor = new PurgeCursor(startAfter.getStorageId(), startAfter.getReplicaId());
+    CompletableFuture<PurgeQuarantineResponse> batch =
+        runningPurges.computeIfAbsent(cursor, unused -> purgeBatch(request));
+    CompletableFuture<PurgeQuarantineResponse> response = new CompletableFuture<>();
+    batch.whenComplete(
+        (result, error) -> {
+          if (error == null ? response.complete(result) : response.completeExceptionally(error)) {
+            runningPurges.remove(cursor, batch);
+          } else {
+            // The result waits for the next poll.
+            runtime.schedule(POLL_DURATION, () -> runningPurges.remove(cursor, batch));
+          }
+        });
+    runtime.schedule(
+        POLL_DURATION,
+        () ->
+            response.complete(
+                PurgeQuarantineResponse.newBuilder()
+                    .setHasMore(true)
+                    .setLastReplica(startAfter)
+                    .build()));
+    return response;
   }
 
   /** A page has the replicas of one node. */
@@ -99,6 +140,7 @@ public final class QuarantineService {
       long startAfterReplicaId = storageId == startStorageId ? startAfter.getReplicaId() : 0;
       for (QuarantineRecord record :
           view.listQuarantine(storageId, startAfterReplicaId, Limits.MAX_PAGE_ENTRIES)) {
+        BlockRecord block = view.getBlock(record.getReplica().getBlockId());
         response.addReplicas(
             QuarantinedReplica.newBuilder()
                 .setStorageId(storageId)
@@ -107,9 +149,9 @@ public final class QuarantineService {
                 .setBlockId(record.getReplica().getBlockId())
                 .setLength(record.getReplica().getLength())
                 .setSealed(record.getReplica().getSealed())
-                .setKeptUntilPurge(summary.hasReversibleRestoreMillis())
+                .setKeptUntilPurge(Quarantine.isKeptUntilPurge(record.getReplica(), block, summary))
                 .setRemainingMillis(
-                    Quarantine.getRemainingMillis(record, summary, retentionMillis)));
+                    Quarantine.getRemainingMillis(record, block, summary, retentionMillis)));
       }
       if (response.getReplicasCount() > 0) {
         break;

@@ -16,6 +16,7 @@ import io.chainfs.protocol.ChainFsException;
 import io.chainfs.protocol.message.ErrorCode;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -102,7 +103,7 @@ final class StopConflictFinder {
             "blockId=%d of %s, whose holders are %s"
                 .formatted(
                     blockId,
-                    view.getPath(block.getFileId()),
+                    Objects.requireNonNullElse(view.findBlockPath(block), "a file without a path"),
                     Blocks.getValidReplicas(block).stream().map(registry::getNode).toList()));
       }
     }

@@ -34,6 +34,7 @@ public final class MembershipService {
   private final NodeRegistry registry;
   private final LivenessMonitor liveness;
   private final SequenceRecorder sequences;
+  private final NodeRing ring;
   private final HealthMonitor health;
   private final HistoryVerifier history;
   private final Predicate<Node> needsRegistration;
@@ -53,6 +54,7 @@ public final class MembershipService {
     this.liveness = liveness;
     context = runtime.getContext();
     sequences = new SequenceRecorder(runtime);
+    ring = new NodeRing(runtime, registry);
     this.health = health;
     this.history = history;
     this.needsRegistration = needsRegistration;
@@ -139,6 +141,7 @@ public final class MembershipService {
         .setTimeMillis(context.getEventLoop().currentTimeMillis())
         .setReserveBytes(node.getReserveBytes(reservePercent))
         .addAllUncountedStorageIds(node.hasTraffic() ? listUncountedStorageIds() : List.of())
+        .addAllKnownNodes(ring.listSuccessors(node.getStorageId()))
         .setOtherRackAvailable(hasSpareInOtherRack(node))
         .setLeavePipelines(
             (node.isSlow() || node.isLeaving()) && registry.canFormChain(this::isSpare));

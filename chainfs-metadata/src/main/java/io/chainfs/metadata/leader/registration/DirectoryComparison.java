@@ -123,7 +123,7 @@ record DirectoryComparison(
   }
 
   /** Returns whether the node is known to lack a recorded volume or journal record. */
-  private boolean isDataMissing() {
+  boolean isDataMissing() {
     return hasOldJournal()
         || request.getVolumeMissing()
         || !displacedNodes.isEmpty()

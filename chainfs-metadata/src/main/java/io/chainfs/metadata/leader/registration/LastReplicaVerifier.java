@@ -4,6 +4,7 @@ import static io.chainfs.metadata.message.ReplicaState.REPLICA_VALID;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.chainfs.metadata.leader.call.ReplicaQuery;
+import io.chainfs.metadata.leader.health.Node;
 import io.chainfs.metadata.leader.health.NodeRegistry;
 import io.chainfs.metadata.leader.node.NodeView;
 import io.chainfs.metadata.leader.runtime.LeaderRuntime;
@@ -11,8 +12,10 @@ import io.chainfs.metadata.message.BlockRecord;
 import io.chainfs.metadata.message.NodeRecord;
 import io.chainfs.metadata.message.ReplicaRecord;
 import io.chainfs.metadata.state.block.Standbys;
+import io.chainfs.metadata.state.node.NodeTable;
 import io.chainfs.metadata.state.replica.ReplicaIndex.IndexedReplica;
 import io.chainfs.protocol.ChainFsException;
+import io.chainfs.protocol.Limits;
 import io.chainfs.protocol.StorageMethods;
 import io.chainfs.protocol.message.ErrorCode;
 import io.chainfs.protocol.message.ListReplicasRequest;
@@ -23,6 +26,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,11 +43,19 @@ record LastReplicaVerifier(
 
   /** Fails with {@code BLOCK_UNAVAILABLE} for the first block without a confirmed replica. */
   CompletableFuture<Void> run() {
-    CompletableFuture<Void> result = scanReplicas(change.request().getStorageId());
-    for (NodeRecord node : change.displacedNodes()) {
-      result = result.thenCompose(checked -> scanReplicas(node.getStorageId()));
+    List<Long> storageIds = new ArrayList<>(List.of(change.request().getStorageId()));
+    change.displacedNodes().forEach(node -> storageIds.add(node.getStorageId()));
+    CompletableFuture<Void> result = completedFuture(null);
+    for (long storageId : storageIds) {
+      result = result.thenCompose(checked -> scanReplicas(storageId));
     }
-    return result;
+    // The quarantine follows, so that its refusal implies that all other blocks are safe.
+    QuarantineVerifier quarantine =
+        new QuarantineVerifier(runtime, registry, this::findWaitingNode);
+    for (long storageId : storageIds) {
+      result = result.thenCompose(checked -> quarantine.scanReplicas(storageId, 0));
+    }
+    return result.thenCompose(checked -> checkLostHosts());
   }
 
   private CompletableFuture<Void> scanReplicas(long storageId) {
@@ -54,6 +66,35 @@ record LastReplicaVerifier(
                 block.isEmpty()
                     ? completedFuture(null)
                     : CompletableFuture.failedFuture(createRefusal(block.get())));
+  }
+
+  /**
+   * Until a node has registered after a restore, no record names the replicas that it received
+   * since the source. So it must not become the third lost host.
+   */
+  private CompletableFuture<Void> checkLostHosts() {
+    long otherLostHostCount =
+        registry.getNodes().stream()
+            .map(Node::getRecord)
+            .filter(node -> NodeTable.needsRegistration(node) && NodeTable.isLostIfSilent(node))
+            .map(NodeRecord::getHost)
+            .filter(host -> !host.equals(change.request().getHost()))
+            .distinct()
+            .count();
+    boolean awaited =
+        Stream.concat(Stream.of(change.record()), change.displacedNodes().stream())
+            .anyMatch(
+                node ->
+                    node.getRestoredReplicaId() != 0
+                        && NodeTable.needsRegistration(node)
+                        && !NodeTable.isRetired(node));
+    return awaited && change.isDataMissing() && otherLostHostCount >= Limits.REPLICA_COUNT - 1
+        ? CompletableFuture.failedFuture(
+            new ChainFsException(
+                ErrorCode.BLOCK_UNAVAILABLE,
+                "the node at %s lacks data, and this restore has lostHostCount=%d besides, so no other holder may have its bytes. Mount its disks, or start the lost nodes. Otherwise repeat with --accept-data-loss"
+                    .formatted(change.request().getAddress(), otherLostHostCount)))
+        : completedFuture(null);
   }
 
   private CompletableFuture<Optional<BlockRecord>> findUnconfirmedBlock(List<IndexedReplica> page) {
@@ -121,14 +162,14 @@ record LastReplicaVerifier(
   }
 
   private ChainFsException createRefusal(BlockRecord block) {
-    String path = runtime.getView().getPath(block.getFileId());
+    String path = runtime.getView().findBlockPath(block);
     return new ChainFsException(
         ErrorCode.BLOCK_UNAVAILABLE,
         "the new directories at %s lack blockId=%d of %s, and no other holder among %s has confirmed it. Mount the disks and start those nodes. If its replicas are lost for good, repeat with --accept-data-loss"
             .formatted(
                 change.request().getAddress(),
                 block.getBlockId(),
-                path == null ? "a deleted file" : path,
+                path == null ? "a file in the trash or an unfinished upload" : path,
                 block.getReplicasList().stream()
                     .map(replica -> registry.findNode(replica.getStorageId()))
                     .toList()));

@@ -6,23 +6,22 @@ import io.chainfs.metadata.leader.node.NodeSet;
 import io.chainfs.metadata.leader.replica.BlockAssessment;
 import io.chainfs.metadata.message.BlockRecord;
 import io.chainfs.metadata.state.ReplicaView;
+import io.chainfs.protocol.BlockIds;
 import io.chainfs.protocol.Limits;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** Finds the blocks whose quarantined replicas may be deleted. */
 public record PurgeFilter(ReplicaView view, NodeSet<?> nodes, NodeClient nodeClient) {
-  /** Reveals a missing, truncated or foreign file. Whole replicas would outlast a purge's call. */
-  private static final int VERIFIED_SUFFIX_BYTES = 4096;
-
-  /** Selects the blocks that do not exist, and the sealed ones that three hosts confirm now. */
+  /** Selects the blocks that do not exist, and the sealed ones that three hosts read whole now. */
   public CompletableFuture<Set<Long>> selectBlockIds(List<Long> blockIds) {
-    ReplicaQuery query = new ReplicaQuery(nodes, nodeClient, VERIFIED_SUFFIX_BYTES);
+    ReplicaQuery query = new ReplicaQuery(nodes, nodeClient, Limits.MAX_BLOCK_BYTES);
     blockIds.stream()
-        .map(view::getBlock)
+        .map(this::findBlock)
         .filter(Objects::nonNull)
         .filter(block -> block.getSealed() && !block.hasRepairPriority())
         .forEach(
@@ -39,8 +38,14 @@ public record PurgeFilter(ReplicaView view, NodeSet<?> nodes, NodeClient nodeCli
                     .collect(Collectors.toSet()));
   }
 
-  private boolean isPurgeable(long blockId, Set<Long> confirmedReplicaIds) {
+  /** A block that was open in a restore lives on in its replacement. */
+  private @Nullable BlockRecord findBlock(long blockId) {
     BlockRecord block = view.getBlock(blockId);
+    return block != null ? block : view.getBlock(BlockIds.getReplacementId(blockId));
+  }
+
+  private boolean isPurgeable(long blockId, Set<Long> confirmedReplicaIds) {
+    BlockRecord block = findBlock(blockId);
     return block == null
         || BlockAssessment.assessBlock(nodes, block).countConfirmed(confirmedReplicaIds)
             >= Limits.REPLICA_COUNT;

@@ -7,6 +7,7 @@ import io.chainfs.metadata.leader.node.NodeStatusTable;
 import io.chainfs.metadata.leader.runtime.JobRuntime;
 import io.chainfs.metadata.leader.runtime.LeaderEvent;
 import io.chainfs.metadata.leader.runtime.LeaderSettings;
+import io.chainfs.metadata.message.BlockRecord;
 import io.chainfs.metadata.message.Command;
 import io.chainfs.metadata.message.QuarantineRecord;
 import io.chainfs.metadata.message.ReleaseQuarantineCommand;
@@ -39,6 +40,8 @@ final class QuarantineScanner {
 
   /** The last examined replica ID of the first remaining node. */
   private long cursor;
+
+  private CompletableFuture<Void> expiry = CompletableFuture.completedFuture(null);
 
   QuarantineScanner(
       JobRuntime runtime,
@@ -78,7 +81,7 @@ final class QuarantineScanner {
         runtime
             .loadBlocks(page.stream().map(record -> record.getReplica().getBlockId()).toList())
             .thenCompose(loaded -> adoptReplicas(storageId, page))
-            .thenCompose(adopted -> expireReplicas(storageId, page)),
+            .thenRun(() -> startExpiry(storageId, page)),
         () -> runtime.schedule(PAGE_DELAY, this::scanPage));
   }
 
@@ -89,21 +92,29 @@ final class QuarantineScanner {
         : adopter.adoptReplicas(node, page.stream().map(QuarantineRecord::getReplica).toList());
   }
 
+  /** Its reads are long, so the adoption does not wait. A skipped page waits for the next pass. */
+  private void startExpiry(long storageId, List<QuarantineRecord> page) {
+    if (expiry.isDone()) {
+      expiry = expireReplicas(storageId, page);
+    }
+  }
+
+  private boolean isExpired(QuarantineRecord record) {
+    BlockRecord block = view.getBlock(record.getReplica().getBlockId());
+    return Quarantine.getRemainingMillis(record, block, view.getSummary(), retentionMillis) == 0;
+  }
+
   private CompletableFuture<Void> expireReplicas(long storageId, List<QuarantineRecord> page) {
-    List<ReplicaReport> expired =
-        page.stream()
-            .filter(
-                record ->
-                    Quarantine.getRemainingMillis(record, view.getSummary(), retentionMillis) == 0)
-            .map(QuarantineRecord::getReplica)
-            .toList();
+    List<QuarantineRecord> expired = page.stream().filter(this::isExpired).toList();
     return purgeFilter
-        .selectBlockIds(expired.stream().map(ReplicaReport::getBlockId).toList())
+        .selectBlockIds(expired.stream().map(record -> record.getReplica().getBlockId()).toList())
         .thenCompose(
             blockIds ->
                 purgeReplicas(
                     storageId,
                     expired.stream()
+                        .filter(this::isExpired)
+                        .map(QuarantineRecord::getReplica)
                         .filter(replica -> blockIds.contains(replica.getBlockId()))
                         .map(ReplicaReport::getReplicaId)
                         .toList()));

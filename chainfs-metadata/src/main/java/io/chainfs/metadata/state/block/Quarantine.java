@@ -67,12 +67,26 @@ public final class Quarantine {
   }
 
   /**
-   * Returns the time until the replica expires. After a restore it may be the only copy of
-   * confirmed bytes, so nothing expires until an operator's purge.
+   * Returns whether the replica may be the only copy of flushed bytes, so that it never expires. An
+   * unknown block may have been discarded by a restore, or dropped after {@code declare-lost}.
+   *
+   * @param block the replica's block, if that exists
    */
-  public static long getRemainingMillis(
-      QuarantineRecord record, StateSummary summary, long retentionMillis) {
+  public static boolean isKeptUntilPurge(
+      ReplicaReport replica, @Nullable BlockRecord block, StateSummary summary) {
     return summary.hasReversibleRestoreMillis()
+        || (block == null
+            ? !replica.getSealed() || replica.getReplicaId() <= summary.getRestoreFloor()
+            : block.getSealed() && replica.getLength() > block.getLength());
+  }
+
+  /** Returns the time until the replica expires. */
+  public static long getRemainingMillis(
+      QuarantineRecord record,
+      @Nullable BlockRecord block,
+      StateSummary summary,
+      long retentionMillis) {
+    return isKeptUntilPurge(record.getReplica(), block, summary)
         ? Long.MAX_VALUE
         : Math.max(0, retentionMillis - (summary.getElapsedMillis() - record.getStartMillis()));
   }

@@ -42,6 +42,20 @@ public record AccessKeyTable(RecordStore records) {
     records.delete(createKey(accessKeyId));
   }
 
+  public void removeAllKeys() {
+    listAllKeys().forEach(key -> records.delete(createKey(key.getAccessKeyId())));
+  }
+
+  /** Includes the secrets. */
+  public List<AccessKey> listAllKeys() {
+    Key prefix = Table.ACCESS_KEYS.prefix();
+    return records
+        .scan(Table.ACCESS_KEYS, prefix, prefix.getPrefixEnd(), Integer.MAX_VALUE)
+        .stream()
+        .map(RecordStore.Row::value)
+        .toList();
+  }
+
   public @Nullable AccessKey findKey(String accessKeyId) {
     return records.get(Table.ACCESS_KEYS, createKey(accessKeyId));
   }
