@@ -169,6 +169,7 @@ public final class MetadataRestore implements MemberFormatter.Restorer {
         survey.floor(),
         survey.blockFloor(),
         survey.nodes(),
+        survey.sourceOutdated(),
         ByteString.copyFrom(tokenKey),
         System.currentTimeMillis());
     return ClusterIdentity.getUuid(summary);

@@ -37,12 +37,15 @@ public final class RestorePreparation {
    * Raises the store to the current feature level. {@code floor} becomes the applied index and the
    * value of every identifier counter, except that block IDs continue from {@code blockFloor}, and
    * {@code nodes} add or replace node records.
+   *
+   * @param sourceOutdated whether the discarded history is known to have later entries
    */
   public static void prepareStore(
       KeyValueStore store,
       long floor,
       long blockFloor,
       List<NodeRecord> nodes,
+      boolean sourceOutdated,
       ByteString tokenKey,
       long timeMillis) {
     new MetadataState(store, 0)
@@ -56,6 +59,7 @@ public final class RestorePreparation {
     Tables tables = new Tables(store, 0);
     tables.counters.recordRestore(floor);
     tables.counters.recordBlockFloor(blockFloor);
+    tables.counters.setRestoreSourceOutdated(sourceOutdated);
     tables.nodes.recordRestore(floor, nodes);
     tables.unfencedDeletions.addRestore();
     LogEntry.Builder entry =

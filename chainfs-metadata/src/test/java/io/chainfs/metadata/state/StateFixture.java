@@ -102,7 +102,13 @@ final class StateFixture {
   /** Restores the store from itself, and registers every node again. */
   void restoreState(long floor) {
     RestorePreparation.prepareStore(
-        store, floor, floor, List.of(), ByteString.copyFromUtf8("key"), 1000);
+        store,
+        floor,
+        floor,
+        List.of(),
+        /* sourceOutdated= */ false,
+        ByteString.copyFromUtf8("key"),
+        1000);
     reloadState();
     for (int storageId = 1; storageId <= STORAGE_NODE_COUNT; storageId++) {
       applyCommand(Commands.registerNode(storageId, 1, INITIAL_SEQUENCE));

@@ -59,6 +59,7 @@ public final class SimulatedRestore {
         result.floor(),
         result.blockFloor(),
         result.nodes(),
+        result.sourceOutdated(),
         ByteString.copyFromUtf8("key-" + simulation.nanoTime()),
         operator.getProcess().getEventLoop().currentTimeMillis());
     return store;

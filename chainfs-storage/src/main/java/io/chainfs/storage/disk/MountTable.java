@@ -92,7 +92,7 @@ record MountTable(List<Mount> mounts) {
     return path.endsWith("/") ? path : path + "/";
   }
 
-  private static String unescape(String field) {
+  static String unescape(String field) {
     return OCTAL_ESCAPE
         .matcher(field)
         .replaceAll(

@@ -3,9 +3,11 @@ package io.chainfs.storage.shard;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.chainfs.protocol.ChainFsException;
+import io.chainfs.protocol.Role;
 import io.chainfs.protocol.StorageMethods;
 import io.chainfs.protocol.message.Empty;
 import io.chainfs.protocol.message.FenceReplicaRequest;
+import io.chainfs.protocol.message.GetReplicaLengthRequest;
 import io.chainfs.protocol.message.ListReplicasRequest;
 import io.chainfs.protocol.message.ListReplicasResponse;
 import io.chainfs.protocol.message.ListStallsRequest;
@@ -16,6 +18,7 @@ import io.chainfs.protocol.message.ReplicaLength;
 import io.chainfs.protocol.message.ReplicaReport;
 import io.chainfs.protocol.message.UpdateReplicasRequest;
 import io.chainfs.storage.access.AccessControl;
+import io.chainfs.transport.PeerIdentity;
 import io.chainfs.transport.rpc.RpcServer;
 import java.util.Comparator;
 import java.util.List;
@@ -61,7 +64,7 @@ public final class RequestRouter {
     server.register(
         StorageMethods.GET_REPLICA_LENGTH,
         (peer, request) ->
-            callShard(request.getBlockId(), shard -> shard.getReads().awaitLength(peer, request)));
+            callShard(request.getBlockId(), shard -> queryLength(shard, peer, request)));
 
     server.register(
         StorageMethods.COPY_REPLICA,
@@ -103,6 +106,14 @@ public final class RequestRouter {
 
   private <T> CompletableFuture<T> callShard(long blockId, ShardSet.Operation<T> operation) {
     return shards.call(shards.getShardOfBlock(blockId), operation);
+  }
+
+  private static CompletableFuture<ReplicaLength> queryLength(
+      Shard shard, PeerIdentity peer, GetReplicaLengthRequest request) throws ChainFsException {
+    CompletableFuture<ReplicaLength> length = shard.getReads().awaitLength(peer, request);
+    return request.getSyncJournal() && peer.role() == Role.NODE
+        ? shard.getStore().probeJournal().thenCompose(probed -> length)
+        : length;
   }
 
   /** Any shard can refuse and report a replica that is absent. */

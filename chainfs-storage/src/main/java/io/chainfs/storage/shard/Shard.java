@@ -194,6 +194,10 @@ public final class Shard {
             .addAllLaggingStandbyBlockIds(standbys.listLaggingBlockIds());
     if (includeIdleBlocks) {
       report.addAllIdleOpenBlockIds(listNextIdleBlocks());
+      if (report.getLoad().getStreamCount() > 0) {
+        // Idle writers cause no I/O, so nothing else would reveal a hung disk.
+        store.probeJournal();
+      }
     }
     return report.build();
   }

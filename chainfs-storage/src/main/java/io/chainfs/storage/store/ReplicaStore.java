@@ -157,6 +157,9 @@ public interface ReplicaStore {
    */
   CompletableFuture<Void> verifyJournal();
 
+  /** Completes once a journal write has succeeded within the last second. */
+  CompletableFuture<Void> probeJournal();
+
   /** Sets the space, replica, disk and sync fields, and starts a new measurement interval. */
   void collectLoad(NodeLoad.Builder load);
 

@@ -4,16 +4,21 @@ import io.chainfs.config.Settings;
 import io.chainfs.protocol.ChainFsException;
 import io.chainfs.protocol.Shards;
 import io.chainfs.protocol.message.ErrorCode;
+import io.chainfs.storage.disk.ConfiguredMounts;
 import io.chainfs.storage.disk.Disk;
 import io.chainfs.storage.disk.LocalDisk;
 import io.chainfs.storage.log.LogLayout;
+import io.chainfs.storage.volume.VolumeMarker;
 import io.chainfs.transport.EventLoop;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.netty.buffer.ByteBufAllocator;
 import java.io.File;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
 import java.util.stream.Stream;
@@ -41,6 +46,11 @@ public final class ReplicaStores {
       MeterRegistry meters) {
     List<String> dataDirectories = settings.get(StoreSettings.DATA_DIRECTORIES);
     String journalDirectory = StoreSettings.getJournalDirectory(settings);
+    try {
+      checkNewDirectories(journalDirectory, dataDirectories);
+    } catch (IOException e) {
+      return CompletableFuture.failedFuture(ChainFsException.from(e));
+    }
     int threadCount = settings.get(StoreSettings.DISK_THREADS);
     List<LocalDisk> dataDisks =
         dataDirectories.stream()
@@ -57,6 +67,27 @@ public final class ReplicaStores {
     Disk journalDisk =
         sharesThreads ? dataDisks.get(0) : new LocalDisk(Path.of(journalDirectory), threadCount, 1);
     return openShards(shardCountIfNew, loops, allocator, journalDisk, dataDisks, settings, meters);
+  }
+
+  /** The leader accepts a new directory without an operator, and its mount would hide replicas. */
+  private static void checkNewDirectories(String journalDirectory, List<String> dataDirectories)
+      throws IOException {
+    ConfiguredMounts mounts = ConfiguredMounts.read();
+    for (String name :
+        Stream.concat(Stream.of(journalDirectory), dataDirectories.stream()).toList()) {
+      Path directory = Path.of(name);
+      boolean formatted =
+          Files.exists(directory.resolve(VolumeMarker.NAME))
+              || Files.exists(directory.resolve(LogLayout.getCheckpointName(0)));
+      Optional<String> mountPoint =
+          formatted ? Optional.empty() : mounts.findMissingMount(directory);
+      if (mountPoint.isPresent()) {
+        throw new ChainFsException(
+            ErrorCode.DISK_FAILED,
+            "directory %s is empty, and nothing is mounted at %s, which /etc/fstab lists; mount that disk"
+                .formatted(name, mountPoint.get()));
+      }
+    }
   }
 
   /**

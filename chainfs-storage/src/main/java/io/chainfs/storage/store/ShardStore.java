@@ -51,6 +51,7 @@ final class ShardStore implements ReplicaStore, SegmentedLog.Listener, StoredRep
   private static final Logger LOG = LoggerFactory.getLogger(ShardStore.class);
   private static final Duration MAINTENANCE_INTERVAL = Duration.ofSeconds(1);
   private static final Duration JOURNAL_VERIFICATION_INTERVAL = Duration.ofHours(1);
+  private static final Duration MAX_PROBE_AGE = Duration.ofSeconds(1);
 
   /** Lets the log repeat its write in the space that the deletion has freed. */
   private static final Duration DELETION_SPACE_TIMEOUT = Volume.RETRY_DELAY.multipliedBy(2);
@@ -451,6 +452,11 @@ final class ShardStore implements ReplicaStore, SegmentedLog.Listener, StoredRep
   @Override
   public CompletableFuture<Void> verifyJournal() {
     return checkpointer.verifyLog();
+  }
+
+  @Override
+  public CompletableFuture<Void> probeJournal() {
+    return log.awaitRecentWrite(MAX_PROBE_AGE);
   }
 
   private void scheduleJournalVerification() {

@@ -31,6 +31,11 @@ public final class MemberConfirmation {
   /** Only the answer to a new query confirms. */
   public CompletableFuture<Boolean> confirmLength(
       BlockRecord block, ReplicaRecord member, long length) {
+    return queryLength(block, member, length, /* syncJournal= */ false);
+  }
+
+  private CompletableFuture<Boolean> queryLength(
+      BlockRecord block, ReplicaRecord member, long length, boolean syncJournal) {
     Node node = registry.getNode(member);
     if (!node.isReachable() && !node.isRunningButUnreachable()) {
       return CompletableFuture.completedFuture(false);
@@ -40,6 +45,7 @@ public final class MemberConfirmation {
             .setBlockId(block.getBlockId())
             .setReplicaId(member.getReplicaId())
             .setStamp(block.getStamp())
+            .setSyncJournal(syncJournal)
             .build();
     CompletableFuture<Boolean> confirmed = new CompletableFuture<>();
     runtime.handleResult(
@@ -50,14 +56,14 @@ public final class MemberConfirmation {
   }
 
   /**
-   * Like {@link #confirmLength}, but gives false for a node with a hung disk, which answers from
-   * memory, and for an unreachable node that another can replace.
+   * Like {@link #confirmLength}, but the node must show that its journal works. Gives false for a
+   * node with a hung disk, and for an unreachable node that another can replace.
    */
   public CompletableFuture<Boolean> confirmDurableLength(
       BlockRecord block, ReplicaRecord member, long length) {
     Node node = registry.getNode(member);
     return node.hasHungDisk() || (!node.isReachable() && !registry.needsRelay(node))
         ? CompletableFuture.completedFuture(false)
-        : confirmLength(block, member, length);
+        : queryLength(block, member, length, /* syncJournal= */ true);
   }
 }

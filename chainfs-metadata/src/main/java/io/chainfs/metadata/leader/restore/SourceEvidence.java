@@ -10,8 +10,10 @@ import java.util.List;
  * The answers of all storage nodes that are not lost, about the source blocks of a restore.
  *
  * @param directoryFailed whether an answer may be incomplete
+ * @param sourceOutdated whether the discarded history may have deleted a block
  */
-record SourceEvidence(List<Replica> replicas, int lostHostCount, boolean directoryFailed) {
+record SourceEvidence(
+    List<Replica> replicas, int lostHostCount, boolean directoryFailed, boolean sourceOutdated) {
   /**
    * A replica of a source block.
    *
@@ -49,6 +51,7 @@ record SourceEvidence(List<Replica> replicas, int lostHostCount, boolean directo
             .filter(replica -> blockIds.contains(replica.report.getBlockId()))
             .toList(),
         lostHostCount,
-        directoryFailed);
+        directoryFailed,
+        sourceOutdated);
   }
 }

@@ -62,7 +62,9 @@ final class SourceLengthRule {
         complete && !purgePossible
             ? countHosts(candidates) + evidence.lostHostCount()
             : countHosts(newestReplicas);
-    if (hostCount < Limits.REPLICA_COUNT) {
+    // A single replica may also be a former member's, which has missed the file's deletion.
+    if (hostCount < Limits.REPLICA_COUNT
+        || (evidence.sourceOutdated() && countHosts(candidates) == 1)) {
       return OptionalLong.empty();
     }
     // A longer replica with a lower stamp has either flushed bytes that an unfinished copy lacks,

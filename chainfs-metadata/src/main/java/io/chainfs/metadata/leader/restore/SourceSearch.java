@@ -98,7 +98,7 @@ public final class SourceSearch {
         .thenApply(answered -> mergeAnswers(calls, (int) lostHostCount));
   }
 
-  private static SourceEvidence mergeAnswers(
+  private SourceEvidence mergeAnswers(
       Map<Node, CompletableFuture<SurveyNodeResponse>> calls, int lostHostCount) {
     List<SourceEvidence.Replica> replicas = new ArrayList<>();
     calls.forEach(
@@ -119,7 +119,8 @@ public final class SourceSearch {
     return new SourceEvidence(
         replicas,
         lostHostCount,
-        calls.values().stream().anyMatch(call -> call.join().getDirectoryFailed()));
+        calls.values().stream().anyMatch(call -> call.join().getDirectoryFailed()),
+        runtime.getView().getSummary().getRestoreSourceOutdated());
   }
 
   private static boolean isSilent(Node node) {

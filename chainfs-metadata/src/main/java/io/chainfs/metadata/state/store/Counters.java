@@ -150,6 +150,10 @@ public final class Counters {
         .setReversibleRestoreMillis(restoreMillis);
   }
 
+  public void setRestoreSourceOutdated(boolean outdated) {
+    summary.setRestoreSourceOutdated(outdated);
+  }
+
   public void recordBlockFloor(long blockFloor) {
     summary
         .setRestoreBlockFloor(blockFloor)

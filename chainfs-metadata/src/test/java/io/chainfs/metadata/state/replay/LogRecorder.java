@@ -121,7 +121,13 @@ public final class LogRecorder implements CommandLog {
   private void restoreState() {
     long floor = 1 << 20;
     RestorePreparation.prepareStore(
-        store, floor, floor, List.of(), ByteString.copyFromUtf8("restored"), timeMillis);
+        store,
+        floor,
+        floor,
+        List.of(),
+        /* sourceOutdated= */ false,
+        ByteString.copyFromUtf8("restored"),
+        timeMillis);
     List<Mutation> rows = new ArrayList<>();
     store.scan(new byte[] {0}, new byte[] {-1}, (key, value) -> rows.add(new Mutation(key, value)));
     log = new RecordedLog(log.name(), floor, rows, new ArrayList<>());
