@@ -79,6 +79,24 @@ final class FsckRun {
       checkNewTrashEntries();
     }
     reportPathlessProblems();
+    if (!usage.getInSnapshot()) {
+      checkSnapshots(directoryId);
+    }
+  }
+
+  /** A leader of 0.5.0 ignores the cursor, and answers with an empty range of blocks. */
+  private void checkSnapshots(long directoryId) throws IOException {
+    CheckFileRequest.Builder request =
+        createScanRequest(directoryId).setStartBlockId(Long.MAX_VALUE);
+    CheckFileResponse page = CheckFileResponse.getDefaultInstance();
+    do {
+      page =
+          admin.callLeader(
+              AdminMethods.CHECK_FILE, request.setSnapshotCursor(page.getSnapshotCursor()).build());
+      for (BlockProblem problem : page.getProblemsList()) {
+        report.reportProblem(problem.getPath(), 0, problem);
+      }
+    } while (page.getHasMore());
   }
 
   private void reportPathlessProblems() throws IOException {

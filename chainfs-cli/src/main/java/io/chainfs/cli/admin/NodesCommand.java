@@ -54,7 +54,7 @@ final class NodesCommand extends ClientCommand {
           NodeWarnings.formatState(node),
           reported ? Units.formatSize(load.getUsedBytes()) : "-",
           reported ? Units.formatSize(load.getAvailableBytes()) : "-",
-          load.getReplicaCount(),
+          load.getReplicaCount() < 0 ? "-" : load.getReplicaCount(),
           load.getStreamCount(),
           node.getStorageId(),
           node.getStateReason());

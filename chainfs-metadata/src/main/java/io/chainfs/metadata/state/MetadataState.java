@@ -31,6 +31,7 @@ import io.chainfs.metadata.state.query.FileBlockReader;
 import io.chainfs.metadata.state.query.NamespaceReader;
 import io.chainfs.metadata.state.query.ObjectReader;
 import io.chainfs.metadata.state.query.Prefetcher;
+import io.chainfs.metadata.state.query.SnapshotLossScan;
 import io.chainfs.metadata.state.query.UsageReader;
 import io.chainfs.metadata.state.replica.ReplicaIndex.DeletionBatch;
 import io.chainfs.metadata.state.replica.ReplicaIndex.IndexedReplica;
@@ -39,6 +40,7 @@ import io.chainfs.metadata.state.store.HistoryTable;
 import io.chainfs.metadata.state.store.StateListener;
 import io.chainfs.protocol.ChainFsException;
 import io.chainfs.protocol.VersionRange;
+import io.chainfs.protocol.message.CheckFileResponse;
 import io.chainfs.protocol.message.ReplicaLocation;
 import io.chainfs.protocol.message.WriterHandle;
 import java.util.ArrayList;
@@ -320,6 +322,11 @@ public final class MetadataState implements StateView {
   public Predicate<BlockRecord> createBlockFilter(Caller caller, String path, long directoryId)
       throws ChainFsException {
     return blockReader.createBlockFilter(caller, path, directoryId);
+  }
+
+  @Override
+  public CheckFileResponse checkSnapshots(Caller caller, long directoryId, ByteString cursor) {
+    return new SnapshotLossScan(tables).checkPage(caller, directoryId, cursor);
   }
 
   @Override

@@ -1,5 +1,6 @@
 package io.chainfs.metadata.state;
 
+import com.google.protobuf.ByteString;
 import io.chainfs.metadata.message.BlockRecord;
 import io.chainfs.metadata.message.Caller;
 import io.chainfs.metadata.message.NodeRecord;
@@ -7,6 +8,7 @@ import io.chainfs.metadata.message.OpenFile;
 import io.chainfs.metadata.state.store.ClusterIdentity;
 import io.chainfs.protocol.ChainFsException;
 import io.chainfs.protocol.SnapshotMethods;
+import io.chainfs.protocol.message.CheckFileResponse;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.function.Predicate;
@@ -72,6 +74,9 @@ public interface StateView extends ReplicaView {
    */
   Predicate<BlockRecord> createBlockFilter(Caller caller, String path, long directoryId)
       throws ChainFsException;
+
+  /** Returns a page of the bytes that the snapshots at or below the directory have lost. */
+  CheckFileResponse checkSnapshots(Caller caller, long directoryId, ByteString cursor);
 
   /** Lists the blocks of all files in ascending order of ID. */
   List<BlockRecord> listBlocks(long startBlockId, int limit);

@@ -87,6 +87,18 @@ class RecordedDirectoriesTest {
     registerNode(createNode(11, /* mounted= */ true, true).setAddress("other:1"));
   }
 
+  @Test
+  void knownNodesRotateTheirAddresses() {
+    for (int rotation = 0; rotation < 3; rotation++) {
+      for (int index = 0; index < 4; index++) {
+        registerNode(
+            createNode(11 + index, /* mounted= */ true, true)
+                .setAddress("dynamic:" + (1 + (index + rotation) % 4))
+                .setHost("machine-" + index));
+      }
+    }
+  }
+
   @ParameterizedTest
   @CsvSource({"second,false", "first,true"})
   void emptyNodeWaitsAfterAnotherNodeHasTakenTheAddress(String otherHost, boolean hasDirectories) {

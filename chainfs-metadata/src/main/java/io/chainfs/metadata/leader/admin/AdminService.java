@@ -67,7 +67,7 @@ public final class AdminService {
   private final ClusterReporter reporter;
   private final RestoreGate restoreGate;
 
-  private CompletableFuture<?> lastMaintenanceChange = CompletableFuture.completedFuture(null);
+  private CompletableFuture<?> lastNodeChange = CompletableFuture.completedFuture(null);
 
   public AdminService(
       LeaderRuntime runtime,
@@ -111,7 +111,7 @@ public final class AdminService {
             AdminMethods.DECOMMISSION_NODE,
             (peer, request) ->
                 runAfter(
-                    history.awaitDecommissionPermission(), this::decommissionNode, peer, request));
+                    history.awaitDecommissionPermission(), this::queueDecommission, peer, request));
     runtime
         .getContext()
         .register(AdminMethods.SET_MAINTENANCE, (peer, request) -> setMaintenance(peer, request));
@@ -146,6 +146,15 @@ public final class AdminService {
             throw new CompletionException(e);
           }
         });
+  }
+
+  /** Like maintenances, decommissions are serial, so that each check sees the earlier ones. */
+  private CompletableFuture<NodeInfo> queueDecommission(
+      PeerIdentity peer, DecommissionNodeRequest request) {
+    CompletableFuture<NodeInfo> change =
+        runAfter(lastNodeChange, this::decommissionNode, peer, request);
+    lastNodeChange = change.handle((result, error) -> null);
+    return change;
   }
 
   private CompletableFuture<NodeInfo> decommissionNode(
@@ -229,7 +238,7 @@ public final class AdminService {
     logger.info("Setting a maintenance of durationMillis={} on node {}", durationMillis, node);
     // Changes are serial, so that each check sees the nodes that earlier ones have approved.
     CompletableFuture<Void> change =
-        lastMaintenanceChange
+        lastNodeChange
             .thenCompose(
                 previous ->
                     durationMillis > 0
@@ -245,7 +254,7 @@ public final class AdminService {
                     durationMillis > 0
                         ? dropUncommittedPipelines(node)
                         : CompletableFuture.completedFuture(null));
-    lastMaintenanceChange = change.handle((result, error) -> null);
+    lastNodeChange = change.handle((result, error) -> null);
     return change.thenApply(result -> registry.describeNode(node));
   }
 

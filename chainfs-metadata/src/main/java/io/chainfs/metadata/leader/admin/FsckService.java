@@ -60,6 +60,12 @@ final class FsckService {
   CompletableFuture<CheckFileResponse> checkPage(PeerIdentity peer, CheckFileRequest request)
       throws ChainFsException {
     Caller caller = Permissions.createCaller(peer).toBuilder().clearAddress().build();
+    if (request.hasSnapshotCursor()) {
+      // This checks the caller's access to the path.
+      view.createBlockFilter(caller, request.getPath(), request.getDirectoryId());
+      return CompletableFuture.completedFuture(
+          view.checkSnapshots(caller, request.getDirectoryId(), request.getSnapshotCursor()));
+    }
     CheckFileResponse header =
         CheckFileResponse.newBuilder()
             .setContentVerified(request.getVerifyContent())

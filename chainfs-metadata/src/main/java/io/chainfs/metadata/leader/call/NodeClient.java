@@ -158,7 +158,8 @@ public final class NodeClient implements NodeListener<NodeView> {
             request.getVerifiedSuffixBytes() / MIN_VERIFIED_BYTES_PER_SECOND));
   }
 
-  public CompletableFuture<SurveyNodeResponse> surveyNode(Node node, SurveyNodeRequest request) {
+  public CompletableFuture<SurveyNodeResponse> surveyNode(
+      NodeView node, SurveyNodeRequest request) {
     return callNode(node, StorageMethods.SURVEY_NODE, request, SURVEY_TIMEOUT)
         .thenCompose(
             response ->

@@ -5,6 +5,7 @@ import io.chainfs.metadata.leader.node.NodeSet;
 import io.chainfs.metadata.leader.runtime.JobRuntime;
 import io.chainfs.metadata.message.NodeRecord;
 import io.chainfs.metadata.service.runtime.ServiceSettings;
+import io.chainfs.metadata.state.node.NodeTable;
 import io.chainfs.protocol.Limits;
 import io.chainfs.protocol.NodeWarnings;
 import io.chainfs.protocol.message.NodeInfo;
@@ -147,7 +148,12 @@ public final class NodeRegistry implements NodeSet<Node> {
       // Zero would suggest that the node is safe to erase.
       info.getLoadBuilder().setReplicaCount(replicaCount);
     }
-    if (isVacated(node)) {
+    if (isLostWithUnknownReplicas(node)) {
+      info.setState(NodeState.NODE_DEAD)
+          .setStateReason(
+              "lost in a restore, so it may hold replicas that the metadata does not know; do not erase it");
+      info.getLoadBuilder().setReplicaCount(-1);
+    } else if (isVacated(node)) {
       String reason = describeUnreferencedReplicas(node);
       info.setState(
               reason.isEmpty() ? NodeState.NODE_DECOMMISSIONED : NodeState.NODE_DECOMMISSIONING)
@@ -180,6 +186,14 @@ public final class NodeRegistry implements NodeSet<Node> {
           .setStateReason("at the limit of open replicas for its storage.cache.size");
     }
     return info.setStateReason(NodeWarnings.describeNode(info)).build();
+  }
+
+  /** A restore marks a lost node as decommissioning if its source lacks that node. */
+  private boolean isLostWithUnknownReplicas(Node node) {
+    return isVacated(node)
+        && NodeTable.hasMissedRestore(node.record)
+        && NodeTable.isLostIfSilent(node.record)
+        && node.record.getDecommissioningRestored();
   }
 
   /** The undo of a restore needs them. Returns an empty string if there are none. */

@@ -38,7 +38,6 @@ record DirectoryComparison(
     long storageId = request.getStorageId();
     // Containers of one host have equal paths and swap addresses, which needs no operator.
     if (record.getDirectoriesCount() > 0
-        && !record.getReplaced()
         && others.stream().noneMatch(other -> hasDisplaced(other, storageId))) {
       return List.of();
     }

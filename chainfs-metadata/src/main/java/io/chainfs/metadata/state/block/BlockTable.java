@@ -188,6 +188,14 @@ public final class BlockTable {
         counters.getFeatureLevel().quarantinesRestoredCopies()
             ? counters.isRestoredBlockId(block.getBlockId())
             : replicaRestored;
+    if (replica.getAbsent()
+        && block.getSealed()
+        && contentRestored
+        && counters.isRestoreReversible()
+        && counters.getFeatureLevel().quarantinesOnlyPresentReplicas()) {
+      // If its disk returns, an inventory comparison quarantines it.
+      return;
+    }
     // The discarded history may have sealed the block at this replica's length.
     boolean possiblyIntact =
         counters.getFeatureLevel().quarantinesRestoredCopies()

@@ -280,7 +280,7 @@ public final class SnapshotReader {
    * Only an operator's acceptance of a loss shortens or drops a block that a snapshot contains. The
    * lost range then has no replicas, so it fails its reads and fsck, and the rest stays readable.
    */
-  private List<FileBlockIndex.Extent> resolveOpenExtent(long fileOffset, ExtentRecord extent) {
+  List<FileBlockIndex.Extent> resolveOpenExtent(long fileOffset, ExtentRecord extent) {
     BlockRecord block = tables.blocks.findBlock(extent.getBlockId());
     if (block == null) {
       block = tables.blocks.findBlock(BlockIds.getReplacementId(extent.getBlockId()));

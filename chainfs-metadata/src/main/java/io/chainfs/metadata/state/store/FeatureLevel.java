@@ -293,6 +293,11 @@ public enum FeatureLevel {
     return isAtLeast(LEVEL_5);
   }
 
+  /** The deletion of a block after a restore quarantines no replica that its node lacks. */
+  public boolean quarantinesOnlyPresentReplicas() {
+    return isAtLeast(LEVEL_6);
+  }
+
   /** Each leadership skips a random number of block IDs. */
   public boolean skipsBlockIds() {
     return isAtLeast(LEVEL_5);
