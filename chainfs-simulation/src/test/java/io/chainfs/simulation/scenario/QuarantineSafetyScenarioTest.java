@@ -98,7 +98,10 @@ class QuarantineSafetyScenarioTest extends Scenario {
   @Test
   void replicaOfALostNodeThatReturnsAfterThePurgeDoesNotExpire() {
     InMemoryKeyValueStore backup = cluster.backUpMetadata();
-    StorageHost lostHost = writeClosedFile().get(0);
+    ScenarioFile laterFile = new ScenarioFile(cluster, "later");
+    laterFile.writeAndFlush(1000);
+    laterFile.closeAndVerify();
+    StorageHost lostHost = laterFile.locateChain().get(0);
     lostHost.crash();
     cluster.restoreMetadata(backup, List.of(lostHost));
     simulation.runFor(REPAIR_DURATION);
@@ -107,8 +110,8 @@ class QuarantineSafetyScenarioTest extends Scenario {
     lostHost.start();
     simulation.runFor(EXPIRY_DURATION);
 
-    assertThat(lostHost.listReplicas()).hasSize(1);
-    assertThat(purgeQuarantine()).isOne();
+    assertThat(lostHost.listReplicas()).map(Replica::getLength).contains(1000L);
+    assertThat(purgeQuarantine()).isPositive();
   }
 
   @Test

@@ -37,6 +37,8 @@ class ReturningDiskScenarioTest extends Scenario {
       file.writeAndFlush(1000);
     }
     simulation.runFor(Duration.ofSeconds(3));
+    // A restart keeps the bytes of the last batch in memory, where no read error would hit them.
+    hosts.forEach(host -> simulation.await(host.getStore().probeJournal()));
   }
 
   @ParameterizedTest

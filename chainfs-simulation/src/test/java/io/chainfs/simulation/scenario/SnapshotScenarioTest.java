@@ -181,7 +181,8 @@ class SnapshotScenarioTest extends Scenario {
     List<StorageHost> chain = file.locateChain();
     simulation.await(startSnapshot());
     simulation.await(client.getClient().delete(file.getPath(), /* recursive= */ false));
-    simulation.awaitFailure(file.startFlush(1));
+    // The write itself fails if the writer has already learned of the deletion.
+    simulation.awaitFailure(file.startWrite(1).thenCompose(written -> file.startFlush(0)));
     for (StorageHost member : chain) {
       member.crash();
       simulation.runFor(REPAIR_DURATION);

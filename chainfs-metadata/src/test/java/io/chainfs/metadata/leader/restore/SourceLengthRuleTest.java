@@ -73,7 +73,8 @@ class SourceLengthRuleTest {
       long longestLength) {
     BlockRecord block = createBlock(committedLength);
     SourceEvidence evidence =
-        new SourceEvidence(parseReplicas(replicas), lostHostCount, directoryFailed, /* sourceOutdated= */ false);
+        new SourceEvidence(
+            parseReplicas(replicas), lostHostCount, directoryFailed, /* sourceOutdated= */ false);
 
     assertThat(SourceLengthRule.decideLength(block, evidence))
         .isEqualTo(decidedLength == null ? OptionalLong.empty() : OptionalLong.of(decidedLength));
@@ -83,7 +84,9 @@ class SourceLengthRuleTest {
 
   @Test
   void unreadableLengthYieldsToTheNextShorterOne() {
-    SourceEvidence evidence = new SourceEvidence(parseReplicas("30@5 20@sealed 10@5"), 0, false, /* sourceOutdated= */ false);
+    SourceEvidence evidence =
+        new SourceEvidence(
+            parseReplicas("30@5 20@sealed 10@5"), 0, false, /* sourceOutdated= */ false);
 
     assertThat(SourceLengthRule.chooseLongest(createBlock(0), evidence, 20)).isEqualTo(10);
     assertThat(SourceLengthRule.chooseLongest(createBlock(0), evidence, 10)).isZero();
