@@ -15,6 +15,7 @@ import io.chainfs.protocol.Limits;
 import io.chainfs.protocol.message.BlockProblem;
 import io.chainfs.protocol.message.CheckFileResponse;
 import java.util.List;
+import java.util.Objects;
 
 /**
  * Finds the bytes that a snapshot took from an open block, and that a lease recovery has given up.
@@ -68,7 +69,7 @@ public final class SnapshotLossScan {
   private boolean isShortened(ExtentRecord extent) {
     List<FileBlockIndex.Extent> parts = reader.resolveOpenExtent(0, extent);
     FileBlockIndex.Extent last = parts.get(parts.size() - 1);
-    return !last.block().equals(tables.blocks.findBlock(last.block().getBlockId()));
+    return !Objects.equals(last.block(), tables.blocks.findBlock(last.block().getBlockId()));
   }
 
   private void addProblems(
