@@ -73,7 +73,7 @@ public final class RestorePreparation {
     dispatcher.applyCommands(entry.build());
     // The discarded history may have deleted a key, or replaced a part under the same ETag.
     tables.accessKeys.removeAllKeys();
-    while (!tables.uploads.listExpiredUploads(0, 1).isEmpty()) {
+    while (!tables.uploads.listExpiredUploads(tables.namespace, 0, 1).isEmpty()) {
       dispatcher.applyCommands(
           entry.clearCommands().addCommands(Command.newBuilder().setExpireUploads(0)).build());
     }
