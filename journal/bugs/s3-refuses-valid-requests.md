@@ -12,4 +12,4 @@ Found by four model testers.
 | `aws s3 cp` of a snapshot's file of 8 MiB got 403. | It first asks for the tags, whose lookup refused snapshots. | That lookup reads them. | `S3ObjectIT.fileOfASnapshotHasAnEmptyTagSet` |
 
 **Not fixed.** A snapshot retains the blocks of an older file that was moved into its tree after it, and then deleted. Nothing records when a block arrived in a tree: directories move without touching their files,
-and a concat moves blocks between files. A wrong answer would free a snapshot's data, so this needs its own design.
+and a concat moves blocks between files. A wrong answer would free a snapshot's data, so this needs its own design. `SnapshotRetentionTest` is an expected failure.
