@@ -221,7 +221,11 @@ class RestoreScenarioTest extends Scenario {
     if (restored) {
       cluster.restoreMetadata(backup, listOtherHosts(List.of(host)));
     } else {
-      cluster.getStorageHosts().get(1).start();
+      // The host without its journal is not one of the three witnesses.
+      cluster.getStorageHosts().subList(1, 3).forEach(StorageHost::start);
+      simulation.runFor(Duration.ofSeconds(5));
+      assertThat(call).isNotDone();
+      cluster.getStorageHosts().get(3).start();
     }
 
     host.getOperator().watchHost(/* acceptDataLoss= */ restored);
