@@ -6,6 +6,7 @@ import io.chainfs.config.Settings;
 import io.chainfs.metadata.kv.KeyValueStore;
 import io.chainfs.metadata.leader.LeaderServicesFactory;
 import io.chainfs.metadata.log.ReplicatedLog;
+import io.chainfs.metadata.message.Command;
 import io.chainfs.metadata.message.CommandResult;
 import io.chainfs.metadata.message.LogEntry;
 import io.chainfs.metadata.message.NodeRecord;
@@ -282,8 +283,16 @@ public final class MetadataService {
               store,
               dependencies.settings().get(ServiceSettings.CACHE_RECORDS),
               dependencies.featureLevels().max());
+      addRevocations(state.listRevokedCertificateIds());
     }
     return state;
+  }
+
+  private void addRevocations(List<String> certificateIds) {
+    dependencies
+        .network()
+        .findRevocations()
+        .ifPresent(known -> known.addCertificateIds(certificateIds));
   }
 
   /** A leader serves only once the state has a level that this release serves. */
@@ -335,6 +344,11 @@ public final class MetadataService {
               .applyEntry(index, entry, leadership == null ? NO_LISTENER : leadership.getLeader());
       if (clusterUuid.isEmpty()) {
         updateClusterUuid();
+      }
+      for (Command command : entry.getCommandsList()) {
+        if (command.hasRecordRevocations()) {
+          addRevocations(command.getRecordRevocations().getCertificateIdsList());
+        }
       }
       dependencies.metrics().recordApply(results.size(), eventLoop.nanoTime() - startNanos);
       if (leadership != null) {

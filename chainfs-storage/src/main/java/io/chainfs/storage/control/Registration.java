@@ -273,6 +273,13 @@ final class Registration {
         response.getObsoleteReplicaIdsCount(),
         response.getInvalidReplicaIdsCount(),
         response.getSealsCount());
+    shards.runOnAll(
+        shard ->
+            shard
+                .getNetwork()
+                .findRevocations()
+                .ifPresent(
+                    known -> known.addCertificateIds(response.getRevokedCertificateIdsList())));
     // Precedes every sync, because a full journal needs rewrites to free a segment.
     shards.runOnAll(shard -> shard.getStore().acceptDirectories());
     shards.runOnAll(shard -> shard.getCommands().excludeReplicas(response));

@@ -22,6 +22,7 @@ import io.chainfs.protocol.message.Empty;
 import io.chainfs.protocol.message.ErrorCode;
 import io.chainfs.protocol.message.RegisterNodeRequest;
 import io.chainfs.protocol.message.RegisterNodeResponse;
+import io.chainfs.transport.Revocations;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -279,8 +280,16 @@ public final class RegistrationService {
               return result.getRegistration().toBuilder()
                   .setAuthority(context.createAuthority(storageId))
                   .setLastReplicaId(runtime.getView().getSummary().getLastReplicaId())
+                  .addAllRevokedCertificateIds(listRevokedCertificateIds())
                   .build();
             });
+  }
+
+  private List<String> listRevokedCertificateIds() {
+    return context.getRpcClient().findRevocations().stream()
+        .flatMap(known -> known.getCertificateIds().stream())
+        .limit(Revocations.MAX_SHARED_COUNT)
+        .toList();
   }
 
   private void logRegistration(Node node) {
