@@ -17,8 +17,8 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /**
@@ -51,26 +51,31 @@ class RecordedLogReplayTest {
   }
 
   /** A member stops at an operation that it does not know. */
-  @ParameterizedTest
-  @CsvSource({"0.4.0, 4", "0.5.0, 5"})
-  void everyOperationThatWasNotRecordedNeedsALaterLevel(String version, int level)
-      throws IOException {
-    Set<Command.OperationCase> recorded =
-        readRelease(version).stream()
-            .flatMap(log -> log.steps().stream())
-            .flatMap(step -> step.entry().getCommandsList().stream())
-            .map(Command::getOperationCase)
-            .collect(Collectors.toSet());
+  @Test
+  void everyOperationNeedsTheLevelOfTheReleaseThatAddedIt() throws IOException {
+    Set<Command.OperationCase> ofLevel4 = listOperations("0.4.0");
+    Set<Command.OperationCase> ofLevel5 = listOperations("0.5.0");
 
     assertThat(Command.getDescriptor().getRealOneofs().get(0).getFields())
-        .filteredOn(field -> !recorded.contains(Command.OperationCase.forNumber(field.getNumber())))
         .map(
             field ->
                 Command.newBuilder()
                     .setField(field, Command.getDefaultInstance().getField(field))
                     .build())
-        .map(FeatureLevel::getRequiredLevel)
-        .allMatch(required -> required.getNumber() > level);
+        .filteredOn(command -> !ofLevel4.contains(command.getOperationCase()))
+        .isNotEmpty()
+        .allSatisfy(
+            command ->
+                assertThat(FeatureLevel.getRequiredLevel(command).getNumber())
+                    .isEqualTo(ofLevel5.contains(command.getOperationCase()) ? 5 : 6));
+  }
+
+  private static Set<Command.OperationCase> listOperations(String version) throws IOException {
+    return readRelease(version).stream()
+        .flatMap(log -> log.steps().stream())
+        .flatMap(step -> step.entry().getCommandsList().stream())
+        .map(Command::getOperationCase)
+        .collect(Collectors.toSet());
   }
 
   @ParameterizedTest
