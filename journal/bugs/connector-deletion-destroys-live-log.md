@@ -13,3 +13,6 @@ Refusing was rejected, because Hadoop's contract and job clean-ups delete open f
 **Cost.** Such a tree holds its quota until it is purged.
 
 **Script.** The tester's script demanded a refusal. [Its adaptation](../programs/hadoop-shell-overwrite.patch) also accepts the flushed record from `trash restore`. It holds, and still exits 1 on 0.5.0.
+
+**A fault of the first fix,** found by another model tester: level 5 has no index of suspended files, so the leader missed one inside a directory.
+There it now searches up to 1,000 entries, and moves a larger tree to the trash until the finalization.

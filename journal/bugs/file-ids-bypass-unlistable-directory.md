@@ -17,3 +17,6 @@ Write access also sufficed to set any time, which evades retention. It now permi
 **Test.** `FileHandleIT` and `Level6NamespaceTest`. `PermissionsTest` asserted that such a lookup succeeds with hidden names; it now asserts the refusal, and the hidden names with a handle.
 
 **Cost.** One HMAC per `LocateBlocks`, and one more to verify a handle; not timed. An idle stream fails after two rotations if its file was also renamed in an unlistable directory.
+
+**A fault of the first fix,** found by another model tester: a deletion revived a handle that a `chmod` of an ancestor had revoked, because an entry of the trash has no ancestors.
+From level 6 it stores their permissions, unless all users could search them.

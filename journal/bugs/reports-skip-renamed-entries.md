@@ -11,3 +11,7 @@ counters of renames, and lists again only after one. `du` then takes its total f
 **Test.** `RecursiveCommandsIT` and `LocalTreeWalkTest`.
 
 **Cost.** A report makes two to four more calls, and `put` two more `stat` calls per entry; not timed. A tree with renames during eight passes is an error, unless all its initial entries were seen.
+
+**Faults of the first fix,** found by another model tester. `du` counted replaced files twice, because a walk of one level repeated its listing without a rename; it now compares the counters too.
+`put` split a renamed directory that had gained a file, and gave the second part a public parent; that is now an error. It also failed beside mere creations. A local file system has no rename counter,
+so `put` now accepts two further passes in which no visited inode has a new path and no older file appears. An entry is then missed only if it moves against the walk in three passes in a row.

@@ -10,3 +10,5 @@
 **Test.** `Level6NamespaceTest.restoreRefusesVersionThatAnAncestorsDeletionSupersedes` and `RecursiveCommandsIT`.
 
 **Cost.** `restore -r` exits 1 if a path has several versions. Beyond 255 later deletions of its ancestors, a restore needs `--id`.
+
+The first fix looked for a deleted ancestor only if the directory was absent. Another model tester showed that a writer's recreation of it hid the error, so `-r` now always looks.

@@ -89,6 +89,43 @@ class RecursiveCommandsIT {
   }
 
   @Test
+  void diskUsageCountsAReplacedFileOnce() throws IOException {
+    writeFile(root + "/a", 10);
+    client.createDirectories(root + "/b");
+    StringWriter output =
+        new StringWriter() {
+          @Override
+          public void write(String text, int offset, int length) {
+            if (getBuffer().length() == 0) {
+              try (OutputStream file =
+                  client.create(root + "/a", CreateOptions.DEFAULT.withOverwrite(true))) {
+                file.write(new byte[10]);
+                client.delete(root + "/b");
+              } catch (IOException e) {
+                throw new UncheckedIOException(e);
+              }
+            }
+            super.write(text, offset, length);
+          }
+        };
+
+    assertThat(runCommand(new DiskUsageCommand(), output, root)).isZero();
+    assertThat(output.toString()).containsPattern("(?m)^10 +" + root + "$");
+  }
+
+  @Test
+  void recursiveRestoreReportsTheFormerContentOfARecreatedDirectory() throws IOException {
+    writeFile(root + "/day/old", 1);
+    writeFile(root + "/day/current", 1);
+    client.getTrash().delete(root + "/day/old", false);
+    client.getTrash().delete(root, true);
+    client.createDirectories(root + "/day");
+
+    assertThat(runCommand(new TrashCommand(), "restore", "-r", root + "/day")).isOne();
+    assertThat(errorOutput.toString()).contains("its ancestor " + root + " can be restored");
+  }
+
+  @Test
   void recursiveRestoreReportsEarlierDeletions() throws IOException {
     for (int length : List.of(1, 2)) {
       writeFile(root + "/log", length);

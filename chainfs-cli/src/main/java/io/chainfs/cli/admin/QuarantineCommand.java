@@ -158,6 +158,10 @@ final class QuarantineCommand extends ClientCommand {
 
   private static String formatBlock(ExportedBlock block) {
     String line = "%s, %s".formatted(block.file(), Units.formatSize(block.length()));
+    if (!block.sealed()) {
+      line +=
+          "; no replica is sealed, so its end may be unacknowledged, or repeated by the next block";
+    }
     if (block.excessBytes() > 0) {
       line +=
           "; its last %d bytes, from an earlier export, exceed the sealed length"

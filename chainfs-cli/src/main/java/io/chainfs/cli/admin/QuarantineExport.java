@@ -23,9 +23,15 @@ final class QuarantineExport {
    *
    * @param excessBytes the bytes of {@code file} beyond the sealed length, from an earlier export
    * @param unsealedFile the copy of an open replica that exceeds the sealed length, or empty
+   * @param sealed whether a sealed replica confirms the block's length
    */
   record ExportedBlock(
-      long blockId, long length, String file, long excessBytes, String unsealedFile) {}
+      long blockId,
+      long length,
+      String file,
+      long excessBytes,
+      String unsealedFile,
+      boolean sealed) {}
 
   interface ReplicaReader {
     void readReplica(QuarantinedReplica replica, OutputStream output) throws IOException;
@@ -85,7 +91,8 @@ final class QuarantineExport {
         length,
         file.toString(),
         Math.max(0, length - maxLength),
-        unsealedSaved ? unsealedFile.toString() : "");
+        unsealedSaved ? unsealedFile.toString() : "",
+        longest.getSealed());
   }
 
   /** Returns the length of {@code file}, or -1 if no candidate is readable. */

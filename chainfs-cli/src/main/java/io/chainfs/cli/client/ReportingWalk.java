@@ -52,10 +52,7 @@ final class ReportingWalk {
   }
 
   void visitDescendants(long rootId) throws IOException {
-    // A usage waits for the deletions in the whole tree, and one page needs none.
-    if (maxDepth == 1 && runPass(rootId)) {
-      return;
-    }
+
     TreeVersion initialVersion = TreeVersion.read(root.client(), root.path());
     TreeVersion version = initialVersion;
     for (int pass = 1; pass <= MAX_PASS_COUNT; pass++) {

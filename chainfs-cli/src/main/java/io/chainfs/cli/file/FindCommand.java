@@ -5,6 +5,7 @@ import io.chainfs.cli.client.RemotePath;
 import io.chainfs.cli.support.IoConsumer;
 import io.chainfs.cli.support.OutputOptions;
 import io.chainfs.client.ChainFsClient;
+import io.chainfs.client.DirectoryPage;
 import io.chainfs.client.FileStatus;
 import io.chainfs.client.LengthMode;
 import io.chainfs.client.error.PathNotFoundException;
@@ -124,6 +125,16 @@ public final class FindCommand extends ClientCommand {
     LengthMode lengthMode = hasSizeCondition() ? LengthMode.FLUSHED : LengthMode.SEALED;
     FileStatus status = root.client().getStatus(root.path(), lengthMode);
     visitor.accept(status);
+    if (status.directory() && maxDepth == 1) {
+      // One page is atomic. A walk would also wait for the deletions further below.
+      DirectoryPage page = root.client().listDirectory(root.path(), "", 0, lengthMode);
+      if (!page.hasMore()) {
+        for (FileStatus entry : page.entries()) {
+          visitor.accept(entry);
+        }
+        return;
+      }
+    }
     root.visitAllDescendants(status, lengthMode, maxDepth, this::reportError, visitor);
   }
 

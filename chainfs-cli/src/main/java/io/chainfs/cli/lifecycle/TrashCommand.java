@@ -103,8 +103,13 @@ public final class TrashCommand {
       if (trashId != 0 || destination != null) {
         throw createUsageError("--recursive excludes --id and --to");
       }
-      if (source.findStatus().isEmpty()) {
-        checkNotDeletedWithAncestor(source);
+      IOException ancestorError = findAncestorDeletion(source);
+      if (ancestorError != null) {
+        if (source.findStatus().isEmpty()) {
+          // New parents would block the ancestor's restore.
+          throw ancestorError;
+        }
+        reportError(ancestorError);
       }
       trash.visitEntries(source.path(), entry -> restoreIfNewest(trash, entry));
       if (previousPath.isEmpty()) {
@@ -127,7 +132,8 @@ public final class TrashCommand {
     }
 
     /** Earlier deletions below {@code source} would otherwise pass for its whole content. */
-    private static void checkNotDeletedWithAncestor(RemotePath source) throws IOException {
+    private static @Nullable IOException findAncestorDeletion(RemotePath source)
+        throws IOException {
       long newestId =
           listDeletions(source).stream().mapToLong(TrashInfo::getTrashId).max().orElse(0);
       for (RemotePath ancestor = source.getParent();
@@ -135,12 +141,13 @@ public final class TrashCommand {
           ancestor = ancestor.getParent()) {
         for (TrashInfo entry : listDeletions(ancestor)) {
           if (entry.getTrashId() > newestId && containsDirectory(entry, source)) {
-            throw new IOException(
-                "%s is no entry of the trash; its ancestor %s can be restored as a whole with --id %d"
+            return new IOException(
+                "the deleted %s is no entry of the trash; its ancestor %s can be restored as a whole with --id %d"
                     .formatted(source, ancestor, entry.getTrashId()));
           }
         }
       }
+      return null;
     }
 
     /** Lists the latest deletions of exactly {@code path}, with which the first page starts. */

@@ -13,6 +13,7 @@ import java.nio.file.attribute.FileTime;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.locks.LockSupport;
@@ -21,7 +22,8 @@ import java.util.function.Consumer;
 /**
  * One walk of a local tree, parents first, through symbolic links. An entry that moves from the
  * unlisted to the listed part is in no listing, so the tree is listed again until no directory has
- * changed during a pass.
+ * changed during a pass. A directory's time does not tell a creation from a rename, so two further
+ * passes without a trace of a rename also suffice.
  */
 final class LocalTreeWalk extends SimpleFileVisitor<Path> {
   /** Receives each directory and file. */
@@ -39,8 +41,11 @@ final class LocalTreeWalk extends SimpleFileVisitor<Path> {
   private final Visitor visitor;
   private final VisitedSet fileKeys = new VisitedSet();
   private final VisitedSet pathHashes = new VisitedSet();
+  private final Set<Path> renamedPaths = new HashSet<>();
   private final Map<Path, FileTime> changeTimes = new HashMap<>();
+  private final FileTime startTime = FileTime.from(Instant.now().minus(TIME_RESOLUTION));
   private boolean failed;
+  private boolean renameSeen;
 
   LocalTreeWalk(Path root, Consumer<IOException> errorReporter, Visitor visitor) {
     this.root = root;
@@ -49,10 +54,13 @@ final class LocalTreeWalk extends SimpleFileVisitor<Path> {
   }
 
   void visitTree() throws IOException {
+    int lastRenamePass = 1;
     for (int pass = 1; pass <= MAX_PASS_COUNT; pass++) {
       changeTimes.clear();
+      renameSeen = false;
       Files.walkFileTree(root, Set.of(FileVisitOption.FOLLOW_LINKS), Integer.MAX_VALUE, this);
-      if (failed || areDirectoriesUnchanged()) {
+      lastRenamePass = renameSeen ? pass : lastRenamePass;
+      if (failed || pass == lastRenamePass + 2 || areDirectoriesUnchanged()) {
         return;
       }
       fileKeys.finishPass();
@@ -97,16 +105,21 @@ final class LocalTreeWalk extends SimpleFileVisitor<Path> {
   }
 
   static IOException createReplacedError(Path path) {
-    return new IOException(path + " was replaced during its listing");
+    return new IOException(path + " was replaced or moved during its listing");
   }
 
   private FileVisitResult visitEntry(Path path, BasicFileAttributes attributes) throws IOException {
     long fileKey = VisitedSet.hashText(String.valueOf(attributes.fileKey()));
     long pathHash = VisitedSet.hashText(path.toString());
     if (fileKeys.contains(fileKey)) {
+      if (!pathHashes.contains(pathHash)) {
+        renameSeen |= renamedPaths.add(path);
+      }
       return FileVisitResult.CONTINUE;
     }
-    if (pathHashes.contains(pathHash)) {
+    renameSeen |= attributes.lastModifiedTime().compareTo(startTime) < 0;
+    // The copy of a renamed parent has the old name, so the entry would end up in a second one.
+    if (pathHashes.contains(pathHash) || renamedPaths.contains(path.getParent())) {
       visitFileFailed(path, createReplacedError(path));
       return FileVisitResult.SKIP_SUBTREE;
     }

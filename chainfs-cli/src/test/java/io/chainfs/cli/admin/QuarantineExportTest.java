@@ -56,12 +56,15 @@ class QuarantineExportTest {
             errors::add,
             warning -> {});
     if (exportedEarlier) {
-      assertThat(Path.of(export.exportBlock(List.of(open)).file())).hasSize(2000);
+      QuarantineExport.ExportedBlock earlier = export.exportBlock(List.of(open));
+      assertThat(Path.of(earlier.file())).hasSize(2000);
+      assertThat(earlier.sealed()).isFalse();
     }
 
     QuarantineExport.ExportedBlock block = export.exportBlock(List.of(open, sealed));
 
     assertThat(Path.of(block.file())).hasSize(exportedEarlier ? 2000 : 1000);
+    assertThat(block.sealed()).isTrue();
     assertThat(block.excessBytes()).isEqualTo(exportedEarlier ? 1000 : 0);
     assertThat(Path.of(block.unsealedFile()))
         .hasFileName("unsealed-0000000000000000000")

@@ -1,11 +1,15 @@
 package io.chainfs.cli.transfer;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.FileTime;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
@@ -43,18 +47,51 @@ class LocalTreeWalkTest {
   }
 
   @Test
-  void treeThatChangesDuringEveryPassIsReported() throws IOException {
+  void continuousCreationsAreNoError() throws IOException {
+    walkBesideArrivals(FileTime.from(Instant.now().plus(Duration.ofHours(1))));
+
+    assertThat(errors).isEmpty();
+  }
+
+  @Test
+  void olderFilesThatAppearInEveryPassAreReported() throws IOException {
+    walkBesideArrivals(FileTime.fromMillis(0));
+
+    assertThat(errors).singleElement().asString().contains("changed during every listing");
+  }
+
+  @Test
+  void newFileInARenamedDirectoryIsReported() throws IOException {
+    new LocalTreeWalk(
+            root,
+            errors::add,
+            (path, attributes) -> {
+              if (attributes.isRegularFile()
+                  && visitedFiles.add(path)
+                  && visitedFiles.size() == 2) {
+                Path listed = visitedFiles.get(0);
+                Files.createFile(listed.resolveSibling("last"));
+                Files.move(requireNonNull(listed.getParent()), root.resolve("result"));
+              }
+            })
+        .visitTree();
+
+    assertThat(errors).singleElement().asString().contains("result/last was replaced or moved");
+    assertThat(visitedFiles).hasSize(2);
+  }
+
+  /** Each visit of a file in the directory "one" adds another file there. */
+  private void walkBesideArrivals(FileTime modificationTime) throws IOException {
     new LocalTreeWalk(
             root,
             errors::add,
             (path, attributes) -> {
               if (attributes.isRegularFile() && !path.endsWith("two/file")) {
-                Files.createTempFile(root.resolve("one"), "new", "");
+                Files.setLastModifiedTime(
+                    Files.createTempFile(root.resolve("one"), "new", ""), modificationTime);
               }
             })
         .visitTree();
-
-    assertThat(errors).singleElement().asString().contains("changed during every listing");
   }
 
   /** The first visit of a file moves the other directory's file beside it. */

@@ -44,6 +44,37 @@ class Level6NamespaceTest {
   }
 
   @Test
+  void trashKeepsTheDenialOfAFormerAncestor() throws ChainFsException {
+    long fileId = fixture.createCommittedFile("/private/logs/log", 10).getHandle().getFileId();
+    fixture.applyCommand(Commands.setAttributes("/private", "owner", "staff", 0750));
+    fixture.applyCommand(Commands.moveToTrash("/private/logs"));
+    LocateBlocksRequest request =
+        LocateBlocksRequest.newBuilder().setFileId(fileId).setReadTrash(true).build();
+
+    assertThatThrownBy(
+            () -> fixture.state.getBlockReader().findBlocks(GUEST, request, /* signed= */ true))
+        .hasMessageContaining("needs execute access");
+    fixture
+        .state
+        .getBlockReader()
+        .findBlocks(GUEST.toBuilder().addGroups("staff").build(), request, /* signed= */ true);
+  }
+
+  @Test
+  void leaderFindsASuspendedFileInADirectoryAtLevel5() {
+    StateFixture level5 = new StateFixture(5);
+    level5.createClosedFile("/closed/day/file", 10);
+    Command.Builder create = Commands.createFile("/logs/day/log").setLeaseTimeoutMillis(60_000);
+    create.getCreateBuilder().getRequestBuilder().setWriterId("writer");
+    Command.Builder suspend = Commands.sealAndClose(level5.applyCommand(create).getWriter(), 10);
+    suspend.getCommitBuilder().setSuspend(true);
+    level5.applyCommand(suspend);
+
+    assertThat(level5.state.getReader().mayContainWriter("/logs")).isTrue();
+    assertThat(level5.state.getReader().mayContainWriter("/closed")).isFalse();
+  }
+
+  @Test
   void writeAccessSetsOnlyTheCurrentTime() {
     fixture.timeMillis = 1_000_000_000;
     fixture.createClosedFile("/file", 10);

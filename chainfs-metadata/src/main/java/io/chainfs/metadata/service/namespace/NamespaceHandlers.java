@@ -493,7 +493,7 @@ public final class NamespaceHandlers {
       delete
           .clearTrashIfWritten()
           .setUseTrash(
-              request.getUseTrash() || state.getReader().containsWriter(request.getPath()));
+              request.getUseTrash() || state.getReader().mayContainWriter(request.getPath()));
     }
     Command command = createCommand(peer, request.getCall()).setDelete(delete).build();
     RequestClass requestClass = request.getRecursive() ? RequestClass.BULK : RequestClass.NAMESPACE;

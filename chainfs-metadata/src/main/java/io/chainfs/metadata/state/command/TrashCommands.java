@@ -44,6 +44,9 @@ public final class TrashCommands {
     DirectoryEntry trashed =
         new DirectoryEntry(Namespace.NO_PARENT_ID, ".trash-" + trashId, entry.inode());
     namespace.addEntry(trashed);
+    if (tables.counters.getFeatureLevel().requiresFileHandles()) {
+      namespace.storeAncestorPermissions(resolved);
+    }
     tables.snapshots.storeScope(entry.getFileId(), scope);
     tables.quotas.chargeTrashEntry(resolved, trashed);
     tables.leases.getTree().updateParent(entry.getFileId());

@@ -1,6 +1,7 @@
 package io.chainfs.metadata.state.namespace;
 
 import static io.chainfs.protocol.message.ErrorCode.FILE_NOT_FOUND;
+import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import io.chainfs.metadata.message.Caller;
@@ -33,6 +34,7 @@ public final class Namespace {
   /** The parent ID of the root, of the inodes in the trash and of staged files. */
   public static final long NO_PARENT_ID = 0;
 
+  private static final int PUBLIC_SEARCH_MODE = 0111;
   private static final Key ROOT_KEY = DirectoryEntry.createKey(NO_PARENT_ID, "");
   private static final Inode INITIAL_ROOT =
       Inode.newBuilder()
@@ -163,7 +165,40 @@ public final class Namespace {
     for (DirectoryEntry ancestor : resolved.entries().subList(0, resolved.getExistingDepth())) {
       Permissions.checkAccess(caller, ancestor.inode(), Permissions.EXECUTE, subject);
     }
+    if (resolved.isInTrash()) {
+      InodeLink link = requireNonNull(findLink(resolved.entries().get(1).getFileId()));
+      for (Inode formerAncestor : link.getAncestorPermissionsList()) {
+        Permissions.checkAccess(caller, formerAncestor, Permissions.EXECUTE, subject);
+      }
+    }
     return resolved;
+  }
+
+  /** Makes the ancestors of {@code formerPath} protect its entry in the trash from file handles. */
+  public void storeAncestorPermissions(ResolvedPath formerPath) {
+    List<Inode> permissions =
+        formerPath.entries().subList(0, formerPath.getExistingDepth()).stream()
+            .map(DirectoryEntry::inode)
+            .filter(directory -> (directory.getMode() & PUBLIC_SEARCH_MODE) != PUBLIC_SEARCH_MODE)
+            .map(
+                directory ->
+                    Inode.newBuilder()
+                        .setDirectory(true)
+                        .setMode(directory.getMode())
+                        .setOwner(directory.getOwner())
+                        .setGroup(directory.getGroup())
+                        .build())
+            .distinct()
+            .toList();
+    if (!permissions.isEmpty()) {
+      Key key = Table.INODE_LINKS.createKey(formerPath.getLastEntry().getFileId());
+      records.put(
+          Table.INODE_LINKS,
+          key,
+          records.getExisting(Table.INODE_LINKS, key).toBuilder()
+              .addAllAncestorPermissions(permissions)
+              .build());
+    }
   }
 
   /**

@@ -16,6 +16,7 @@ import io.chainfs.metadata.state.namespace.Namespace;
 import io.chainfs.metadata.state.namespace.Permissions;
 import io.chainfs.metadata.state.namespace.ResolvedPath;
 import io.chainfs.metadata.state.namespace.SubtreePermissionScan;
+import io.chainfs.metadata.state.namespace.SubtreeWalk;
 import io.chainfs.metadata.state.store.Arguments;
 import io.chainfs.protocol.ChainFsException;
 import io.chainfs.protocol.Limits;
@@ -27,6 +28,7 @@ import io.chainfs.protocol.message.RenameRequest;
 import io.chainfs.protocol.message.TrashInfo;
 import io.chainfs.protocol.message.TrashSelection;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 
 /**
@@ -119,15 +121,30 @@ public final class NamespaceReader {
         .build();
   }
 
-  /** Returns false for an invalid or absent path. */
-  public boolean containsWriter(String path) {
+  /**
+   * Decides a deletion below feature level 6, which has no index of suspended files. Returns true
+   * for a tree that is too large to search, and false for an invalid or absent path.
+   */
+  public boolean mayContainWriter(String path) {
+    Inode inode;
     try {
-      return NamespaceCommands.containsWriter(
-          tables,
-          tables.namespace.resolvePath(Caller.getDefaultInstance(), path).requireEntry().inode());
+      inode =
+          tables.namespace.resolvePath(Caller.getDefaultInstance(), path).requireEntry().inode();
     } catch (ChainFsException e) {
       return false;
     }
+    if (NamespaceCommands.containsWriter(tables, inode)) {
+      return true;
+    }
+    if (inode.getChildCount() == 0 || !tables.counters.getFeatureLevel().recordsWriterOrigins()) {
+      return false;
+    }
+    List<Inode> descendants = new ArrayList<>();
+    SubtreeWalk walk = new SubtreeWalk(tables.namespace);
+    walk.addDirectory(inode);
+    walk.visitEntries(
+        Limits.MAX_PAGE_ENTRIES, (directory, child) -> descendants.add(child.inode()));
+    return !walk.isFinished() || descendants.stream().anyMatch(tables.counters::isSuspended);
   }
 
   public boolean hasTrash() {

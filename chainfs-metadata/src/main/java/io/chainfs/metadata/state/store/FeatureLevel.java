@@ -233,7 +233,10 @@ public enum FeatureLevel {
     return isAtLeast(LEVEL_5);
   }
 
-  /** A lookup by file ID needs a signed handle or the path, and a key rotation keeps handles. */
+  /**
+   * A lookup by file ID needs a signed handle or the path. A key rotation keeps handles, and an
+   * entry of the trash keeps its ancestors' permissions.
+   */
   public boolean requiresFileHandles() {
     return isAtLeast(LEVEL_6);
   }
