@@ -15,3 +15,11 @@
 A flush in the `OPENDIR` that `sync -f` happens to send would pass the tester's script and leave the system call wrong, so it was not built. The write-back interval fell from 1 s to 100 ms instead.
 
 **Cost.** A log without `fsync` is flushed up to ten times per second instead of once. One more metadata call precedes the first buffered write after an open, and a `stat` of a file with unflushed bytes.
+The mount's fixes together could not be told from the noise of a busy host (load average about 60, one shared disk, all processes on four cores). Three alternated runs, in ms:
+
+| | 0.5.0 | With the fixes |
+|---|---|---|
+| Create, write 100 bytes and close | 45, 79, 20 | 78, 59, 17 |
+| `unlink` | 6.9, 26.2, 6.5 | 24.7, 15.8, 5.1 |
+| Write 200 bytes and `fdatasync` | 3.0, 15.6, 3.2 | 9.2, 9.6, 1.7 |
+| Write 100 MiB | 958, 1,534, 730 | 1,048, 880, 841 |

@@ -15,9 +15,9 @@ Without a trash, `DeletionGuard` refuses a file with a writer, and once a file t
 |---|---|
 | Refuse every nonempty file | It is the only rule that loses nothing, but `rm` would stop working for an operator who chose permanent deletions |
 | Always compare with the first read | One `cat` of a live log would fail logrotate's deletion weeks later |
-| Always compare with the last read | Another reader would hide the growth, which the guard of 0.5.0 noticed after a failed rename |
+| Always compare with the last read | Built first, except after a failed rename. A model tester hid the growth with `tail`, so every read within an hour counts too. |
 
-**Remaining, without a trash.** A log loses its late bytes if it is closed before the deletion and the copy was made through another mount, or another program has opened it in between and no rename has failed.
+**Remaining, without a trash.** A log loses its late bytes if it is closed before the deletion and the copy was made through another mount, or if the move takes over an hour without a failed rename, and another program opens the log in between.
 
 **Tests.** `MountDurabilityIT.everyDeletionAndReplacementGoesToTheTrash`, `failedRenameDoesNotFailALaterDeletion` and `test_readers_continue_after_a_deletion_or_replacement`.
 `MountMoveIT` now runs the former `EBUSY` cases without a trash, with unchanged assertions.

@@ -11,6 +11,6 @@
 | Java listed an unreadable directory as empty, and `access` allowed everything | `OPENDIR` and `ACCESS` checked no permission | `AccessChecks` applies the cluster's rule to the certificate's user | `MountAuthorizationIT` |
 
 **Rejected.** Setting the time again after each close needs a second commit and ownership. Giving the change time the last write's value would hide bytes from a backup that ran between that write and its flush.
-The leader clamps the writer's time, so a close cannot backdate a file.
+The writer's time applies only between the stored one and the close, so it cannot backdate a file. At first it was clamped instead, and a model tester's slow clock then left the time of a changed file as it was (`ChangeTimeTest`).
 
 **Cost.** For a user without the role `ADMIN`, `opendir`, `access` and `chdir` take one metadata call more. A close that keeps a time no longer needs a second commit.

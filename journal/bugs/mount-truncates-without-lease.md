@@ -14,6 +14,9 @@ An open publishes the length that it leased.
 One mutation frees at most 16,384 blocks, and the client repeats it under the lease. Freeing them in the background was rejected: extents are keyed by file ID and end offset, so the next append would collide with
 rows that are still to be freed, and a generation in the key does not help a truncation that keeps many blocks. So readers can see the lengths of the steps, and a failure between them leaves a longer prefix.
 
+**Second fix.** A model tester emptied files with an open that SIGTERM then failed, because the mount checked for its shutdown after the commit. `ShutdownGate` now refuses every mutation before it starts,
+and the shutdown waits for the replies to admitted ones (`MountDurabilityIT.mutationThatTerminationRefusesChangesNothing`).
+
 **Remaining.** Below level 6 the two mutations stay. A lost race there gives `EIO`, which admits an effect, instead of `EBUSY`.
 
 **Tests.** `LeasedTruncationTest`, `MountDurabilityIT.truncatingOpenHasTheLeaseWhenItTruncates`, and in `check_mount.py` `test_ftruncate_keeps_the_lease_and_needs_no_path` and `test_open_that_waits_for_a_writer_gets_its_length`.

@@ -7,21 +7,24 @@ import io.chainfs.mount.fuse.ErrnoException;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.TimeUnit;
 
 /**
  * Stands in for a disabled trash. A move by copying reads a file and then deletes it, so a
- * permanent deletion is refused once if the file has changed since this mount opened it for
- * reading. After a failed rename, which {@code shutil.move} answers with a copy, the first open
- * counts instead of the last, and a file that was not opened is refused too. Thread-safe. See
- * journal/mount.md.
+ * permanent deletion is refused once if the file has changed since this mount's last open for
+ * reading, or since any within an hour. After a failed rename, which {@code shutil.move} answers
+ * with a copy, the first open counts, and a file that was not opened is refused too. Thread-safe.
+ * See journal/bugs/mount-deletion-loses-log.md.
  */
 final class DeletionGuard {
   private static final int MAX_ENTRY_COUNT = 65_536;
+  private static final long MAX_MOVE_NANOS = TimeUnit.HOURS.toNanos(1);
 
   /** The content of a file at an open for reading. */
   record Version(long length, long truncationCount) {}
 
-  private record Read(Version version, long sequence) {}
+  /** Until {@code protectedNanos}, an earlier open with another version may belong to a move. */
+  private record Read(Version version, long sequence, long timeNanos, long protectedNanos) {}
 
   private final Map<Long, Read> readsByFileId = new LinkedHashMap<>();
   private final Map<Long, Long> moveSequencesByFileId = new LinkedHashMap<>();
@@ -32,7 +35,18 @@ final class DeletionGuard {
     Read previous = readsByFileId.get(pathIds.get(0));
     long moveSequence = findMoveSequence(pathIds);
     if (moveSequence == 0 || previous == null || previous.sequence() < moveSequence) {
-      putEntry(readsByFileId, pathIds.get(0), new Read(version, ++lastSequence));
+      long nowNanos = System.nanoTime();
+      long protectedNanos = nowNanos;
+      if (previous != null) {
+        protectedNanos =
+            previous.version().equals(version)
+                ? previous.protectedNanos()
+                : previous.timeNanos() + MAX_MOVE_NANOS;
+      }
+      putEntry(
+          readsByFileId,
+          pathIds.get(0),
+          new Read(version, ++lastSequence, nowNanos, protectedNanos));
     }
   }
 
@@ -55,6 +69,7 @@ final class DeletionGuard {
         read == null
             ? moveSequence == 0
             : read.sequence() > moveSequence
+                && System.nanoTime() - read.protectedNanos() >= 0
                 && read.version().equals(new Version(file.length(), file.truncationCount()));
     if (!copied && file.length() > 0) {
       readsByFileId.remove(file.fileId());

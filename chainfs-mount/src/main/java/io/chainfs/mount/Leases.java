@@ -52,7 +52,6 @@ final class Leases {
   private final PathResolver resolver;
   private final UUID writerId;
   private final Set<LeasedWriter> writers = ConcurrentHashMap.newKeySet();
-  private volatile boolean closing;
 
   Leases(ChainFsClient client, NodeTable nodes, PathResolver resolver, UUID writerId) {
     this.client = client;
@@ -81,16 +80,11 @@ final class Leases {
     }
   }
 
-  LeasedWriter attachWriter(Node node, ChainFsOutputStream output, boolean closesWithTime)
-      throws IOException {
+  LeasedWriter attachWriter(Node node, ChainFsOutputStream output, boolean closesWithTime) {
     LeasedWriter writer = new LeasedWriter(node, output, control, closesWithTime);
     nodes.addReference(node);
     node.writer = writer;
     writers.add(writer);
-    if (closing) {
-      releaseWriter(writer);
-      throw new ErrnoException(Errno.ENOTCONN, "the mount is shutting down");
-    }
     return writer;
   }
 
@@ -241,9 +235,7 @@ final class Leases {
     writers.forEach(LeasedWriter::writeBack);
   }
 
-  /** Closes all files, and refuses new writers. */
   void releaseAllWriters() {
-    closing = true;
     List<LeasedWriter> remaining = List.copyOf(writers);
     // The closes overlap. Each stream then reports its outcome again.
     remaining.forEach(LeasedWriter::closeAsync);

@@ -29,6 +29,7 @@ public final class Mount implements Closeable {
 
   private final FuseConnection connection;
   private final Leases leases;
+  private final ShutdownGate shutdownGate = new ShutdownGate();
 
   /** Has a thread for each periodic task, since an eviction can block. */
   private final ScheduledExecutorService timer = Executors.newScheduledThreadPool(3);
@@ -71,7 +72,8 @@ public final class Mount implements Closeable {
         new KernelCache(connection, nodes, resolver, refresher, guard, executor, allowPageCache);
     OpenFiles files = new OpenFiles(client, nodes, resolver, leases);
     NamespaceOperations namespace = new NamespaceOperations(client, nodes, resolver, leases, guard);
-    connection.startWorkers(new RequestDispatcher(connection, namespace, files, kernelCache));
+    connection.startWorkers(
+        new RequestDispatcher(connection, namespace, files, kernelCache, shutdownGate));
     scheduleTask(leases::writeBack, WRITE_BACK_INTERVAL_MILLIS);
     scheduleTask(kernelCache::evictFiles, EVICTION_INTERVAL_MILLIS);
     scheduleTask(
@@ -93,8 +95,11 @@ public final class Mount implements Closeable {
   @Override
   public void close() throws IOException {
     try {
+      // A stalled mutation must not delay the first closes, and an admitted open adds a writer.
       Errnos.awaitResult(
-          CompletableFuture.runAsync(leases::releaseAllWriters, executor)
+          CompletableFuture.allOf(
+                  shutdownGate.close().thenRunAsync(leases::releaseAllWriters, executor),
+                  CompletableFuture.runAsync(leases::releaseAllWriters, executor))
               .orTimeout(CLOSE_TIMEOUT_SECONDS, TimeUnit.SECONDS));
     } finally {
       timer.shutdown();

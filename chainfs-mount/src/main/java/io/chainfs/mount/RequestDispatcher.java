@@ -32,6 +32,7 @@ final class RequestDispatcher implements FuseConnection.Handler {
   private static final Set<Errno> LOGGED_ERRNOS =
       EnumSet.of(Errno.EIO, Errno.ESTALE, Errno.EBUSY, Errno.EOPNOTSUPP, Errno.EINVAL);
 
+  private static final int O_ACCMODE = 03;
   private static final int O_TRUNC = 01000;
   private static final int O_APPEND = 02000;
 
@@ -54,12 +55,15 @@ final class RequestDispatcher implements FuseConnection.Handler {
   private final OpenFiles files;
   private final KernelCache kernelCache;
   private final AccessChecks accessChecks;
+  private final ShutdownGate shutdownGate;
 
   RequestDispatcher(
       FuseConnection connection,
       NamespaceOperations namespace,
       OpenFiles files,
-      KernelCache kernelCache) {
+      KernelCache kernelCache,
+      ShutdownGate shutdownGate) {
+    this.shutdownGate = shutdownGate;
     this.connection = connection;
     this.namespace = namespace;
     this.files = files;
@@ -113,9 +117,27 @@ final class RequestDispatcher implements FuseConnection.Handler {
       case UNKNOWN -> connection.sendError(request, Errno.ENOSYS);
       default -> {
         worker.prepareToBlock();
-        connection.sendReply(request, runNodeOperation(request, nodes.getNode(request.nodeId())));
+        boolean mutation = isMutation(request);
+        if (mutation) {
+          shutdownGate.startMutation();
+        }
+        try {
+          connection.sendReply(request, runNodeOperation(request, nodes.getNode(request.nodeId())));
+        } finally {
+          if (mutation) {
+            shutdownGate.finishMutation();
+          }
+        }
       }
     }
+  }
+
+  private static boolean isMutation(Request request) {
+    return switch (request.opcode()) {
+      case OPEN -> (request.body().getInt(0) & (O_ACCMODE | O_TRUNC)) != 0;
+      case CREATE, MKDIR, SETATTR, UNLINK, RMDIR, RENAME, RENAME2 -> true;
+      default -> false;
+    };
   }
 
   private ByteBuffer runNodeOperation(Request request, Node node) throws IOException {

@@ -10,6 +10,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.chainfs.bench.support.MountProcess;
+import io.chainfs.cli.cluster.LocalNode;
 import io.chainfs.cli.testing.ClusterFixture;
 import io.chainfs.cli.testing.CommandRunner;
 import io.chainfs.cli.testing.RequiresFuse;
@@ -244,6 +245,34 @@ class MountDurabilityIT {
         assertThat(status.length()).isEqualTo(Long.parseLong(lengths[index]));
       }
     }
+  }
+
+  /** The paused node stalls the close of the log, and with it the end of the process. */
+  @Test
+  void mutationThatTerminationRefusesChangesNothing() throws IOException {
+    Files.writeString(directory.resolve("file"), "old");
+    LocalNode node = CLUSTER.getCluster().getNode("storage-0");
+    try (MountProcess stopped = new MountProcess(CLUSTER.getUri().toString(), root, Map.of())) {
+      FileChannel log = FileChannel.open(stopped.getDirectory().resolve("log"), CREATE, WRITE);
+      node.pause();
+      try {
+        log.write(UTF_8.encode("x"));
+        stopped.getProcess().destroy();
+        assertThatThrownBy(
+            () -> {
+              while (true) {
+                log.write(UTF_8.encode("x"));
+              }
+            });
+        assertThatThrownBy(() -> Files.writeString(stopped.getDirectory().resolve("file"), "new"))
+            .hasMessageContaining("not connected");
+      } finally {
+        node.resume();
+      }
+      stopped.getProcess().onExit().join();
+      assertThatThrownBy(log::close).isInstanceOf(IOException.class);
+    }
+    assertThat(readFile("file")).isEqualTo("old");
   }
 
   /** Linux sends the mount no request, so the call returns even while that process is stopped. */

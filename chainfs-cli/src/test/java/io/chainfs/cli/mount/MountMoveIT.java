@@ -152,6 +152,7 @@ class MountMoveIT {
             os.system("cat closed open grown replaced >/dev/null; printf y | tee -a grown replaced >/dev/null")
             for name in ("closed", "unread", "open", "open", "grown", "grown"):
                 run_call(os.unlink, name)
+            open("replaced").close()
             run_call(os.rename, "new", "replaced")
             """);
 

@@ -12,15 +12,20 @@ class ChangeTimeTest {
   private final StateFixture fixture = new StateFixture();
 
   @Test
-  void closeNeitherBackdatesNorPostdatesAFile() throws ChainFsException {
-    OpenWriterResponse writer = fixture.createFile("/log");
-    long creationMillis = writer.getFile().getModificationTimeMillis();
+  void closeIgnoresATimeBeforeTheLastModificationOrAfterItself() throws ChainFsException {
+    for (long timeMillis : new long[] {-1, Long.MAX_VALUE}) {
+      OpenWriterResponse writer = fixture.createFile("/log");
+      Command.Builder setTime = Command.newBuilder();
+      setTime.getSetAttributesBuilder().setPath("/log").setModificationTimeMillis(0);
+      fixture.applyCommand(setTime);
 
-    assertThat(closeFile(writer, -1).getModificationTimeMillis()).isEqualTo(creationMillis);
+      FileInfo file = closeFile(writer, timeMillis);
 
-    writer = fixture.applyCommand(Commands.appendFile("/log")).getWriter();
-    FileInfo file = closeFile(writer, Long.MAX_VALUE);
-    assertThat(file.getModificationTimeMillis()).isEqualTo(file.getChangeTimeMillis());
+      assertThat(file.getModificationTimeMillis())
+          .isPositive()
+          .isEqualTo(file.getChangeTimeMillis());
+      fixture.applyCommand(Commands.deletePath("/log", false));
+    }
   }
 
   @Test

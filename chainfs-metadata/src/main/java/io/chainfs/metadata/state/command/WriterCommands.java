@@ -301,9 +301,11 @@ public final class WriterCommands {
       DirectoryEntry closed, Inode previous, CommitRequest request, long timeMillis) {
     Inode.Builder file = closed.inode().toBuilder().setChangeTimeMillis(timeMillis);
     long previousMillis = previous.getModificationTimeMillis();
-    if (request.getModificationTimeMillis() != 0) {
+    long writeMillis = request.getModificationTimeMillis();
+    if (writeMillis != 0) {
+      // A writer's clock that is behind must not leave the time unchanged.
       file.setModificationTimeMillis(
-          Math.min(timeMillis, Math.max(previousMillis, request.getModificationTimeMillis())));
+          writeMillis >= previousMillis ? Math.min(timeMillis, writeMillis) : timeMillis);
     } else {
       file.setModificationTimeMillis(previousMillis)
           .setExplicitModificationTime(previous.getExplicitModificationTime());
