@@ -14,6 +14,8 @@ Model testers found the headers, the ETag and the three cases of Python's exit. 
 | An asyncio writer lost its unflushed bytes at the end of `asyncio.run`. | That cancels the writer's task. | The canceled task resumes and closes its file. | `test_asyncio_writer_is_closed_with_its_event_loop` |
 | At the interpreter's exit, `follow` ended normally in a daemon thread, which then deleted the live log. | `weakref.finalize` also runs at exit, and closed the stream. | It no longer does, and any other cancellation is an error. | `test_does_not_end_at_the_exit_of_the_interpreter` |
 
+A model tester broke two first fixes. `cp -p` set `Last-Modified` back, so that now includes the change time. A writer from a fork hook preceded the worker's finalizers, which the worker now registers at its start.
+
 ## Ranged reads
 
 Hadoop's `ReadRunner` reuses a redirect's URL after a seek, so the gateway redirects it to one with the file ID and truncation count. That costs one request for each open.

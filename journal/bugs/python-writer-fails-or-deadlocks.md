@@ -13,4 +13,7 @@ Found by three model testers.
 | A follower of an unreadable file ignored `retry_timeout`. | Each pong counted as progress. | After `BLOCK_UNAVAILABLE`, only a message does. | `test_unreadable_file_fails_after_retry_timeout` |
 | A writer failed if it reconnected between the installation of its new certificate and key. | It kept no previous TLS context. | It keeps the last valid one. | `test_keeps_its_certificate_during_a_renewal` |
 
+A model tester broke the first fixes. A handler still deadlocked on a future of `start_flush`, and while `add_done_callback` held a future's lock, so every wait now uses `SignalSafeFuture`.
+In an outage of the whole group, writers left a working stream for a gateway that had not noticed it yet, so they now wait 3 s before they look.
+
 Rejected: a limit on concurrent attempts multiplies the time to leave a frozen gateway. A `RuntimeError` in the signal handler would make an ordinary shutdown fail at random.

@@ -11,5 +11,8 @@ Found by four model testers.
 | A deleted bucket's uploads held their quota for 7 days. | Only their age ended them. | From level 6, the expiry also ends uploads without a bucket. | `ObjectSafetyTest.uploadEndsWithItsBucket` |
 | `aws s3 cp` of a snapshot's file of 8 MiB got 403. | It first asks for the tags, whose lookup refused snapshots. | That lookup reads them. | `S3ObjectIT.fileOfASnapshotHasAnEmptyTagSet` |
 
-**Not fixed.** A snapshot retains the blocks of an older file that was moved into its tree after it, and then deleted. Nothing records when a block arrived in a tree: directories move without touching their files,
+**Not fixed.** A download in ranges still fails if a new writer or an atomic append starts meanwhile, because a lease recovery before that may have discarded bytes that the reader saw.
+`S3ObjectIT.rangesOfALogKeepTheirVersionAcrossAppends` is an expected failure.
+
+A snapshot retains the blocks of an older file that was moved into its tree after it, and then deleted. Nothing records when a block arrived in a tree: directories move without touching their files,
 and a concat moves blocks between files. A wrong answer would free a snapshot's data, so this needs its own design. `SnapshotRetentionTest` is an expected failure.

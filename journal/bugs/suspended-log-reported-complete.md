@@ -10,7 +10,7 @@
   - Retention keeps a suspended file. Overwriting it, renaming onto it or concatenating it away gives `LEASE_HELD`, as for any other live log.
 - **The same mistake elsewhere.** `FOLLOW` sent `"closed":true`, and `OPEN` a `Last-Modified`. Python closed an attempt whose answer it had lost, which announced its new log as complete. It now continues that attempt.
 - **Rejected.** A field `suspended` on the event leaves every existing consumer unsafe. Refusing an append to a suspended file would delay each restart of a crashed Python writer by `lease.timeout`, and an append loses nothing.
-  A truncation stays allowed, because a mount of 0.5.0 suspends its file for `ftruncate`.
+  S3 refuses it, because its manual promises 409. A truncation stays allowed, because a mount of 0.5.0 suspends its file for `ftruncate`.
 - **Tests.** `LiveLogTest`, `WatchPropertyTest`, `StreamEndpointIT.disconnectedWriterLeavesItsFileIncomplete`, and `test_gateway_restart_does_not_report_the_log_as_complete`.
 - **Cost.** The log of a writer that never returns is complete `lease.timeout` later, and cannot be overwritten until then or until `recover-lease`. Each atomic append stores one more event.
   Before the finalization, a watch still gets the early `close`.

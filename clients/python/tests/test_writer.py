@@ -352,6 +352,18 @@ multiprocessing.get_context("fork").Process(target=run_worker).start()
     assert not cluster.is_open(path)
 
 
+def test_closes_a_writer_that_a_fork_hook_has_opened(cluster, path):
+    program = """
+import multiprocessing, os, sys, chainfs
+writers = []
+os.register_at_fork(after_in_child=lambda: writers.append(chainfs.LogWriter(*sys.argv[1:])))
+multiprocessing.get_context("fork").Process(target=lambda: writers[0].write(b"record")).start()
+"""
+    run_program(program, cluster.urls[0], path)
+    assert cluster.read_file(path) == b"record"
+    assert not cluster.is_open(path)
+
+
 def test_resolves_a_host_name_after_the_main_thread_has_returned(cluster, path):
     program = """
 import concurrent.futures.thread, sys, threading, chainfs
@@ -376,6 +388,7 @@ for index in itertools.count(1):
     line_numbers = itertools.count(1)
     def interrupt(frame, event, argument):
         if event == "line" and next(line_numbers) == index:
+            writer.start_flush().result()
             writer.roll(f"{path}/{index}")
         return interrupt if frame.f_code.co_name in ("try_append", "add_flush") else None
     sys.settrace(interrupt)

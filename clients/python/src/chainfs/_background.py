@@ -6,7 +6,7 @@ import threading
 from collections.abc import Coroutine
 from typing import Any, TypeVar
 
-from ._buffer_lock import create_latch, wait_until_released
+from ._buffer_lock import SignalSafeFuture
 from ._resolver import ResolvingEventLoop
 
 Result = TypeVar("Result")
@@ -51,13 +51,26 @@ class BackgroundLoop:
         except RuntimeError:
             coroutine.close()
             raise
-        future = asyncio.run_coroutine_threadsafe(coroutine, self._loop)
+        future: SignalSafeFuture[Result] = SignalSafeFuture()
+        tasks: list[asyncio.Task[Result]] = []
+
+        def copy_outcome(task: asyncio.Task[Result]) -> None:
+            try:
+                future.set_result(task.result())
+            except BaseException as error:
+                future.set_exception(error)
+
+        def start_task() -> None:
+            tasks.append(self._loop.create_task(coroutine))
+            tasks[0].add_done_callback(copy_outcome)
+
+        self._loop.call_soon_threadsafe(start_task)
         try:
-            wait_until_released(create_latch(future))
             return future.result()
-        finally:
+        except BaseException:
             # Ends the coroutine after a KeyboardInterrupt.
-            future.cancel()
+            self._loop.call_soon_threadsafe(lambda: tasks[0].cancel())
+            raise
 
 
 if hasattr(os, "register_at_fork"):

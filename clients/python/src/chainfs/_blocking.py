@@ -1,7 +1,6 @@
 """The blocking forms."""
 
 import atexit
-import functools
 import multiprocessing.util
 import threading
 from collections.abc import Callable, Sequence
@@ -10,7 +9,7 @@ from contextlib import ExitStack
 from typing import Self, Unpack
 
 from ._background import BackgroundLoop
-from ._buffer_lock import create_latch, wait_until_released
+from ._buffer_lock import SignalSafeFuture
 from ._followers import (
     Chunk,
     DirectoryFollower,
@@ -49,7 +48,6 @@ class LogWriter(WriterBase):
         self._background = BackgroundLoop.get_instance()
         self._background.run(self._open())
         _open_writers.add(self)
-        _register_worker_exit(self._background)
 
     def write(self, data: Bytes) -> int:
         """Starts to send `data` as one contiguous range, and returns its size.
@@ -64,17 +62,12 @@ class LogWriter(WriterBase):
     def flush(self) -> int:
         """Waits until the bytes written so far are durable, and returns `durable_length`."""
         self._background.check_may_block()
-        future: Future[int] = Future()
-        latch = create_latch(future)
-        self._get_file().add_flush(future)
-        wait_until_released(latch)
-        return future.result()
+        return self.start_flush().result()
 
     def start_flush(self) -> Future[int]:
         """Like `flush`, without blocking. The future's callbacks must not block."""
         self._background.check_process()
-        future: Future[int] = Future()
-        future.set_running_or_notify_cancel()
+        future: Future[int] = SignalSafeFuture()
         self._get_file().add_flush(future)
         return future
 
@@ -106,9 +99,8 @@ def _close_open_writers() -> None:
                 stack.callback(writer.close)
 
 
-@functools.cache
-def _register_worker_exit(background: BackgroundLoop) -> None:
-    """A forked `multiprocessing` worker runs no `atexit` handler. Each process has its own loop."""
+def _register_worker_exit(_: object = None) -> None:
+    """A forked `multiprocessing` worker runs no `atexit` handler."""
     if multiprocessing.parent_process() is not None:
         # A worker runs its finalizers first, and waits for its other threads afterward.
         closer = threading.Thread(target=_close_after_other_threads, name="chainfs", daemon=False)
@@ -123,6 +115,11 @@ def _close_after_other_threads() -> None:
     ]:
         threads[0].join()
     _close_open_writers()
+
+
+# A worker may import this module itself, or inherit it.
+_register_worker_exit()
+multiprocessing.util.register_after_fork(LogWriter, _register_worker_exit)
 
 
 class Stream(StreamBase[Item, Position]):

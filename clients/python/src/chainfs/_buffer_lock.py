@@ -2,8 +2,10 @@
 
 from __future__ import annotations
 
+import math
 import os
 import threading
+import time
 from concurrent.futures import Future
 from typing import TypeVar
 
@@ -14,29 +16,46 @@ _lock = threading.RLock()
 
 
 def get_buffer_lock() -> threading.RLock:
-    """A holder can lose the lock to `wait_until_released` wherever a signal handler can run."""
+    """A holder can lose the lock to a `SignalSafeFuture` wherever a signal handler can run."""
     return _lock
 
 
-def create_latch(future: Future[Result]) -> threading.Lock:
-    """Returns a lock that `future` releases.
+class SignalSafeFuture(Future[Result]):
+    """Waits without a lock that the event loop needs, so a signal handler can wait for that loop.
 
-    `Future.result` holds a lock that the event loop needs, so a signal handler that interrupted it
-    could not wait for the event loop.
+    In a handler that has interrupted a write, it lends the buffer lock to the loop.
     """
-    latch = threading.Lock()
-    latch.acquire()
-    future.add_done_callback(lambda _: latch.release())
-    return latch
 
+    def __init__(self) -> None:
+        super().__init__()
+        self._completed = False
+        self._latch = threading.Lock()
+        self._latch.acquire()
+        self.set_running_or_notify_cancel()
+        self.add_done_callback(SignalSafeFuture._release_latch)  # type: ignore[arg-type]
 
-def wait_until_released(latch: threading.Lock) -> None:
-    """In a signal handler that has interrupted a write, lends the buffer lock to the event loop."""
-    if _lock._is_owned():  # type: ignore[attr-defined]
-        condition = threading.Condition(_lock)
-        while latch.locked():
-            condition.wait(_POLL_INTERVAL_SECONDS)
-    latch.acquire()
+    def result(self, timeout: float | None = None) -> Result:
+        self._wait_for_completion(timeout)
+        return super().result(0)
+
+    def exception(self, timeout: float | None = None) -> BaseException | None:
+        self._wait_for_completion(timeout)
+        return super().exception(0)
+
+    def _release_latch(self) -> None:
+        self._completed = True
+        self._latch.release()
+
+    def _wait_for_completion(self, timeout: float | None) -> None:
+        if _lock._is_owned():  # type: ignore[attr-defined]
+            condition = threading.Condition(_lock)
+            deadline = time.monotonic() + (math.inf if timeout is None else timeout)
+            while not self._completed and time.monotonic() < deadline:
+                condition.wait(_POLL_INTERVAL_SECONDS)
+        elif not self._completed and self._latch.acquire(
+            timeout=-1 if timeout is None else max(0, timeout)
+        ):
+            self._latch.release()
 
 
 def _replace_lock() -> None:

@@ -15,6 +15,8 @@ Bytes = bytes | bytearray | memoryview
 FlushFuture = asyncio.Future[int] | concurrent.futures.Future[int]
 
 _MAX_MESSAGE_BYTES = 1 << 20
+# The other gateways notice an outage of the whole metadata group within this time.
+_READINESS_SKEW_SECONDS = 3
 
 
 class LogFile:
@@ -244,6 +246,7 @@ class LogFile:
         """Such a gateway cannot renew the lease. If none can, its flushes still work."""
         while True:
             await unready.wait()
+            await asyncio.sleep(_READINESS_SKEW_SECONDS)
             if await self._gateways.select_ready_successor():
                 connection.abort()
                 return

@@ -11,6 +11,7 @@ import io.chainfs.cli.testing.CommandRunner;
 import io.chainfs.cli.testing.S3Gateway;
 import io.chainfs.client.ChainFsOutputStream;
 import io.chainfs.client.FileStatus;
+import io.chainfs.testing.ExpectedFailure;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.Socket;
@@ -167,6 +168,7 @@ class S3ObjectIT extends S3TestBase {
       assertThat(listTimes("log")).allMatch(Instant.now().minus(Duration.ofHours(1))::isBefore);
       assertError(
           "OperationAborted", () -> s3.deleteObject(request -> request.bucket(bucket).key("log")));
+      assertError("OperationAborted", () -> appendText("log", 1, "text"));
       log.suspendAsync().join();
     }
 
@@ -195,18 +197,35 @@ class S3ObjectIT extends S3TestBase {
   }
 
   @Test
+  @ExpectedFailure("pre-conditions")
+  void rangesOfALogKeepTheirVersionAcrossAppends() {
+    putText("log", "one,");
+    appendText("log", 4, "two,");
+    String etag = getEtag("log");
+    appendText("log", 8, "three");
+    assertThat(
+            s3.getObjectAsBytes(
+                    request -> request.bucket(bucket).key("log").ifMatch(etag).range("bytes=4-"))
+                .asUtf8String())
+        .isEqualTo("two,");
+  }
+
+  @Test
   void lastModifiedCoversMovesAndHasAValidYear() throws IOException {
     putText("old/file", "text");
     client.setTimes(getPath("old/file"), Instant.ofEpochSecond(1_700_000_000_000L), null);
     assertThat(listTimes("old/file")).containsOnly(Instant.parse("9999-12-31T23:59:59Z"));
 
     client.setTimes(getPath("old/file"), Instant.EPOCH, null);
-    client.rename(getPath("old"), getPath("new"));
     Instant beforeMove = Instant.now().minus(Duration.ofHours(1));
-    assertThat(listTimes("new/file")).allMatch(beforeMove::isBefore);
+    assertThat(listTimes("old/file")).allMatch(beforeMove::isBefore);
+    Instant changeTime = listTimes("old/file").get(0);
+    await().until(() -> Instant.now().isAfter(changeTime.plusSeconds(1)));
+    client.rename(getPath("old"), getPath("new"));
+    assertThat(listTimes("new/file")).allMatch(changeTime::isBefore);
     assertThat(
             s3.getObjectAsBytes(
-                    request -> request.bucket(bucket).key("new/file").ifModifiedSince(beforeMove))
+                    request -> request.bucket(bucket).key("new/file").ifModifiedSince(changeTime))
                 .asUtf8String())
         .isEqualTo("text");
   }

@@ -15,13 +15,16 @@ final class ObjectTimes {
   }
 
   /**
-   * Returns when the key last got new content. A flush does not advance the modification time, and
-   * neither does the rename of an older file onto the key.
+   * Returns a time no earlier than when the key got its content. The modification time alone omits
+   * flushes and renames, and clients can set it back.
    */
   static long getLastModifiedMillis(FileInfo file) {
     return hasWriter(file)
         ? System.currentTimeMillis()
-        : clampTime(Math.max(file.getModificationTimeMillis(), file.getMoveTimeMillis()));
+        : clampTime(
+            Math.max(
+                file.getModificationTimeMillis(),
+                Math.max(file.getChangeTimeMillis(), file.getMoveTimeMillis())));
   }
 
   /** Clients can set any time, but S3's clients parse only years of four digits. */

@@ -136,6 +136,7 @@ final class ObjectCommands {
         throw new ChainFsException(
             ErrorCode.LEASE_LOST, "lease lost: the file was renamed during the append");
       }
+      tables.writerRecords.checkNotSuspended(object.resolved());
       Inode target = object.requireObject();
       if (!restrictFile(target, caller, request).equals(target)) {
         throw new ChainFsException(

@@ -10,6 +10,7 @@ import io.chainfs.protocol.message.EventType;
 import io.chainfs.protocol.message.FileInfo;
 import io.chainfs.protocol.message.ListDirectoryRequest;
 import io.chainfs.protocol.message.NamespaceEvent;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -27,6 +28,9 @@ public final class WatchedTree {
   private NavigableMap<String, Entry> entries;
   private String lastCursor = "";
 
+  /** By file ID, from the last listing. Such a file is {@link #OPEN}, but has an exact length. */
+  private final Map<Long, Long> suspendedLengths = new HashMap<>();
+
   public WatchedTree(MetadataState state, Caller caller, String rootPath) {
     this.caller = caller;
     this.rootPath = rootPath;
@@ -36,6 +40,12 @@ public final class WatchedTree {
   /** Asserts that each event is possible, and that together they lead to {@code state}. */
   public void verifyEvents(List<NamespaceEvent> events, MetadataState state) {
     NavigableMap<String, Entry> expected = listTree(state);
+    Map<Long, Long> lastLengths = new HashMap<>();
+    events.forEach(event -> lastLengths.put(event.getFileId(), event.getLength()));
+    lastLengths.keySet().retainAll(suspendedLengths.keySet());
+    assertThat(suspendedLengths.entrySet())
+        .as("lengths of suspended files after events %s", events)
+        .containsAll(lastLengths.entrySet());
     for (int index = 0; index < events.size(); index++) {
       NamespaceEvent event = events.get(index);
       assertThat(event.getCursor()).isGreaterThan(lastCursor);
@@ -102,6 +112,7 @@ public final class WatchedTree {
   }
 
   private NavigableMap<String, Entry> listTree(MetadataState state) {
+    suspendedLengths.clear();
     NavigableMap<String, Entry> tree = new TreeMap<>();
     try {
       addSubtree(state, rootPath, state.getReader().getStatus(caller, rootPath), tree);
@@ -113,10 +124,19 @@ public final class WatchedTree {
 
   private void addSubtree(
       MetadataState state, String path, FileInfo file, Map<String, Entry> tree) {
-    boolean open =
-        FeatureLevel.of(state.getSummary()).protectsSuspendedFiles()
-            ? file.getOpen() || file.getSuspended()
-            : state.getOpenFiles().containsKey(file.getFileId());
+    boolean leased = state.getOpenFiles().containsKey(file.getFileId());
+    boolean appending =
+        state.getOpenFiles().values().stream()
+            .anyMatch(
+                lease ->
+                    lease.getStaging().getAppend()
+                        && lease.getStaging().getDirectoryId() == file.getFileId());
+    assertThat(file.getOpen()).as("open in the status of %s", path).isEqualTo(leased || appending);
+    if (file.getSuspended()) {
+      suspendedLengths.put(file.getFileId(), file.getSealedLength());
+    }
+    boolean defersCloses = FeatureLevel.of(state.getSummary()).protectsSuspendedFiles();
+    boolean open = leased || (defersCloses && (appending || file.getSuspended()));
     tree.put(
         path,
         new Entry(file.getFileId(), file.getDirectory(), open ? OPEN : file.getSealedLength()));
