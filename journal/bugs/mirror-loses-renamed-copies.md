@@ -33,7 +33,9 @@ An entry that is in the way, and has an original elsewhere, gets a temporary nam
 - Each deleted or replaced copy costs one lookup in the source. The first scan after the finalization sets the origin ID of every copy.
 - Each copy's inode has ten more bytes.
 
+A concat is no rename: the copies of its sources can go to the trash before its target's copy has their bytes. The lag then covers the concat, not the age of those bytes.
+
 ## Tests
 
-`SyncModelIT` changes a source between the jobs of single and following syncs, and checks after each job that the mirror has lost no byte of a file that the source still has. Three planted bugs must be found.
+`SyncModelIT` changes a source between the jobs of single and following syncs, and checks after each job that the mirror has lost no byte of a file that the source still has. Three planted bugs must be found. A build runs 4 seeds, and 48 passed once.
 `SyncIT` has a test for each of the last six rows.

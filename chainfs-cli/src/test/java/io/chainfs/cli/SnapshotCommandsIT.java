@@ -85,12 +85,17 @@ class SnapshotCommandsIT {
         .isEqualTo(content.length() + 5);
 
     runner.expectSuccess("cp", "-p", "/data/.snapshot/first/logs", "/data/");
+    assertThat(client.getStatus(file.path()).modificationTime())
+        .as("the time of a file that was being written")
+        .isEqualTo(client.getSnapshots().list("/data").get(0).creationTime());
+    assertThat(client.getStatus(directory.path()).modificationTime())
+        .isEqualTo(directory.modificationTime());
     runner.expectSuccess("snapshot", "delete", "/data", "first");
     assertThat(runner.expectSuccess("cat", file.path())).isEqualTo(content);
     for (FileStatus expected : List.of(file, directory)) {
       assertThat(client.getStatus(expected.path()))
           .usingRecursiveComparison()
-          .comparingOnlyFields("mode", "owner", "group", "modificationTime")
+          .comparingOnlyFields("mode", "owner", "group")
           .isEqualTo(expected);
     }
     awaitNoSnapshotBytes();

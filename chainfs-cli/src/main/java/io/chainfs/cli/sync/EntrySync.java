@@ -92,6 +92,8 @@ final class EntrySync {
   /** Known once the source is open, because a status has only their digest. */
   private @Nullable Map<String, String> objectHeaders;
 
+  private boolean originalAbsent;
+
   EntrySync(Context context, Job job) {
     this.context = context;
     this.job = job;
@@ -113,7 +115,10 @@ final class EntrySync {
       // A change of an entry changes the modification time of its directory.
       if (!job.path().isEmpty() && !options.dryRun) {
         String parent = job.path().substring(0, job.path().lastIndexOf('/'));
-        context.scheduler().submit(new Job(parent, Job.Pool.SCAN, false, Job.NO_CHANGE, null));
+        // An earlier job may have recreated the parent of an absent entry after its deletion.
+        long changeNanos =
+            originalAbsent ? context.scheduler().getChangeNanos(job.path()) : Job.NO_CHANGE;
+        context.scheduler().submit(new Job(parent, Job.Pool.SCAN, false, changeNanos, null));
       }
     }
   }
@@ -137,6 +142,7 @@ final class EntrySync {
   private void syncEntry() throws IOException {
     FileStatus copy = findStatus(copyPath);
     FileStatus original = findStatus(sourcePath);
+    originalAbsent = original == null;
     Optional<FileCopy> log = context.logs().findCopy(job.path());
     if (log.isPresent()) {
       if (original != null && copy != null && log.get().isCurrentCopy(original, copy)) {

@@ -68,6 +68,18 @@ class WatchAuthorizationIT extends SecureClusterTestBase {
   }
 
   @Test
+  void followerReadsBelowAnUnlistableAncestor() throws IOException {
+    String directory = createDirectory(0711) + "/logs";
+    ChainFsClient owner = connectClient(Role.USER, "ingest");
+    owner.createDirectories(directory, 0755);
+    writeFile(owner, directory + "/file", 0644, createContent(1));
+    try (DirectoryFollower follower =
+        connectClient(Role.USER, "other").followDirectory(directory, new DirectoryPosition())) {
+      awaitUpdate(follower, LogUpdate.Type.DATA, directory + "/file");
+    }
+  }
+
+  @Test
   void followerRetriesADeniedFileAfterAChangeOfItsMode() throws IOException {
     String directory = createDirectory(0755);
     ChainFsClient owner = connectClient(Role.USER, "ingest");

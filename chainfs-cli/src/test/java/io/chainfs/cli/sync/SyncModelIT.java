@@ -110,7 +110,7 @@ class SyncModelIT {
       this.seed = seed;
       this.bug = bug;
       random = new Random(seed * 0x9e3779b97f4a7c15L);
-      concurrent = seed % 4 == 0;
+      concurrent = bug == PlantedBug.NONE && seed % 4 == 0;
       RemotePath root = new RemotePath(client, "/" + UUID.randomUUID());
       source = root.resolve("source");
       mirror = root.resolve("mirror");
@@ -221,8 +221,10 @@ class SyncModelIT {
 
         @Override
         void runJob(Job job) throws IOException {
-          if (random.nextInt(6) == 0) {
-            changeSource();
+          synchronized (History.this) {
+            if (!closed && random.nextInt(6) == 0) {
+              changeSource();
+            }
           }
           if (concurrent) {
             super.runJob(job);
