@@ -10,15 +10,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.chainfs.bench.support.MountProcess;
-import io.chainfs.cli.cluster.LocalNode;
 import io.chainfs.cli.testing.ClusterFixture;
-import io.chainfs.cli.testing.CommandRunner;
 import io.chainfs.cli.testing.RequiresFuse;
 import io.chainfs.cli.testing.Shell;
 import io.chainfs.client.ChainFsClient;
 import io.chainfs.client.ChainFsOutputStream;
 import io.chainfs.client.CreateOptions;
 import io.chainfs.client.FileStatus;
+import io.chainfs.client.Quota;
 import io.chainfs.testing.ExpectedFailure;
 import java.io.IOException;
 import java.io.InputStream;
@@ -250,27 +249,41 @@ class MountDurabilityIT {
   /** The paused node stalls the close of the log, and with it the end of the process. */
   @Test
   void mutationThatTerminationRefusesChangesNothing() throws IOException {
-    Files.writeString(directory.resolve("file"), "old");
-    LocalNode node = CLUSTER.getCluster().getNode("storage-0");
+    String script =
+        """
+        cd "$MOUNT"; python3 - <<'END'
+        import contextlib, os, signal
+        node_pid = int(os.environ["NODE_PID"])
+        log = os.open("log", os.O_CREAT | os.O_WRONLY)
+        os.kill(node_pid, signal.SIGSTOP)
+        try:
+            os.write(log, b"x")
+            os.kill(int(os.environ["PID"]), signal.SIGTERM)
+            with contextlib.suppress(OSError):
+                while True:
+                    os.write(log, b"x")
+            os.open("file", os.O_WRONLY | os.O_TRUNC)
+        except OSError as error:
+            print(error.strerror)
+        finally:
+            os.kill(node_pid, signal.SIGCONT)
+        END
+        """;
+    try (ChainFsOutputStream output = client.create(root + "/file")) {
+      output.write("old".getBytes(UTF_8));
+    }
+    long nodePid = CLUSTER.getCluster().getNode("storage-0").findPid().orElseThrow();
     try (MountProcess stopped = new MountProcess(CLUSTER.getUri().toString(), root, Map.of())) {
-      FileChannel log = FileChannel.open(stopped.getDirectory().resolve("log"), CREATE, WRITE);
-      node.pause();
-      try {
-        log.write(UTF_8.encode("x"));
-        stopped.getProcess().destroy();
-        assertThatThrownBy(
-            () -> {
-              while (true) {
-                log.write(UTF_8.encode("x"));
-              }
-            });
-        assertThatThrownBy(() -> Files.writeString(stopped.getDirectory().resolve("file"), "new"))
-            .hasMessageContaining("not connected");
-      } finally {
-        node.resume();
-      }
+      Map<String, ?> variables =
+          Map.of(
+              "MOUNT",
+              stopped.getDirectory(),
+              "PID",
+              stopped.getProcess().pid(),
+              "NODE_PID",
+              nodePid);
+      assertThat(Shell.runScript(variables, script)).contains("not connected");
       stopped.getProcess().onExit().join();
-      assertThatThrownBy(log::close).isInstanceOf(IOException.class);
     }
     assertThat(readFile("file")).isEqualTo("old");
   }
@@ -309,8 +322,7 @@ class MountDurabilityIT {
   }
 
   private void setQuota(long maxBytes) throws IOException {
-    new CommandRunner(Map.of())
-        .expectSuccess("quota", "set", root, "--bytes=" + maxBytes, "--uri", CLUSTER.getUri());
+    client.setQuota(root, new Quota(maxBytes, null));
   }
 
   private String readFile(String name) throws IOException {
