@@ -63,6 +63,14 @@ public interface ReplicatedLog {
   /** Ends {@link #isFromCopy} for the group, because no storage node has seen a later entry. */
   default void confirmCopy() {}
 
+  /**
+   * During {@link Listener#applyEntry}: returns whether the entry is of the term of a leader that
+   * this member knows now, and so not one from before a restart of the group.
+   */
+  default boolean isEntryOfCurrentLeader() {
+    return false;
+  }
+
   /** Ends the current leadership, preferably in favor of the member at {@code address}. */
   void transferLeadership(String address);
 

@@ -48,9 +48,10 @@ final class Leadership {
       ServiceDependencies dependencies,
       MetadataState state,
       LeaderServices.Factory servicesFactory,
-      boolean afterOutage) {
+      boolean afterOutage,
+      boolean followedConfirmedLeader) {
     this.dependencies = dependencies;
-    context = new ServingLoopContext(dependencies, state);
+    context = new ServingLoopContext(dependencies, state, followedConfirmedLeader);
     leader = servicesFactory.startServices(context);
     reclaimDriver = new ReclaimDriver(context, state);
     fencer = new WriterFencer(context, state, leader);

@@ -74,6 +74,7 @@ public final class MetadataService {
   private boolean leading;
   private boolean afterOutage;
   private boolean leaderSeen;
+  private boolean followedConfirmedLeader;
   private boolean closed;
 
   /** Creates a service with the production leader and a secure source for the token key. */
@@ -312,7 +313,9 @@ public final class MetadataService {
     if (leading && leadership == null) {
       LOG.info("Serving as the leader from appliedIndex={}", getState().getAppliedIndex());
       updateClusterUuid();
-      leadership = new Leadership(dependencies, getState(), servicesFactory, afterOutage);
+      leadership =
+          new Leadership(
+              dependencies, getState(), servicesFactory, afterOutage, followedConfirmedLeader);
     }
   }
 
@@ -339,6 +342,9 @@ public final class MetadataService {
       long startNanos = eventLoop.nanoTime();
       leaderSeen = leaderSeen || !dependencies.log().getLeaderAddress().isEmpty();
       LogEntry entry = MetadataState.parseEntry(index, bytes);
+      followedConfirmedLeader =
+          followedConfirmedLeader
+              || (entry.getHistoryConfirmed() && dependencies.log().isEntryOfCurrentLeader());
       List<CommandResult> results =
           getState()
               .applyEntry(index, entry, leadership == null ? NO_LISTENER : leadership.getLeader());

@@ -144,6 +144,11 @@ final class SimulatedLog implements ReplicatedLog {
   }
 
   @Override
+  public boolean isEntryOfCurrentLeader() {
+    return !leaderAddress.isEmpty() && getAppliedTerm() == disk.term;
+  }
+
+  @Override
   public String getLeaderAddress() {
     return isLeader() && !serving ? "" : leaderAddress;
   }

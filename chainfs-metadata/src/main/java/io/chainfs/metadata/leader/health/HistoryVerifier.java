@@ -26,8 +26,8 @@ import java.util.stream.Collectors;
  * start on old directories agree with each other, so only a storage node can reveal that.
  *
  * <p>Three hosts confirm a log, because two may have been down since a disk snapshot was taken.
- * Fewer suffice if a start without two hosts leaves no more. A log from a copied directory needs
- * all nodes.
+ * Fewer suffice if a start without two hosts leaves no more, and one after a mere change of the
+ * leader. A log from a copied directory needs all nodes.
  */
 public final class HistoryVerifier {
   /** The other nodes answer through their registrations and heartbeats. */
@@ -137,6 +137,9 @@ public final class HistoryVerifier {
 
   private boolean tryConfirm() {
     boolean confirmed = historyConfirmed.get() && silentStorageIds.isEmpty();
+    if (confirmed) {
+      context.announceConfirmedLog();
+    }
     if (confirmed && context.isLogFromCopy()) {
       context.confirmCopiedLog();
     }
@@ -188,7 +191,9 @@ public final class HistoryVerifier {
             .map(Node::getHost)
             .filter(host -> !witnessHosts.contains(host))
             .collect(Collectors.toSet());
-    return witnessHosts.size() >= Limits.REPLICA_COUNT || silentHosts.size() < Limits.REPLICA_COUNT;
+    return context.hasFollowedConfirmedLeader()
+        || witnessHosts.size() >= Limits.REPLICA_COUNT
+        || silentHosts.size() < Limits.REPLICA_COUNT;
   }
 
   private List<Node> listUnansweredNodes() {

@@ -71,6 +71,7 @@ public final class RatisLog implements ReplicatedLog {
   private final Queue<String> joinerAddresses = new ConcurrentLinkedQueue<>();
   private volatile @Nullable RaftNode node;
   private volatile LogPosition appliedPosition = new LogPosition(0, 0);
+  private long applyingTerm;
   private volatile long resignedTerm;
   private volatile boolean halted;
   private final AtomicReference<String> successorAddress = new AtomicReference<>("");
@@ -169,6 +170,14 @@ public final class RatisLog implements ReplicatedLog {
   @Override
   public long getAppliedTerm() {
     return appliedPosition.term();
+  }
+
+  @Override
+  public boolean isEntryOfCurrentLeader() {
+    RaftNode currentNode = getNode();
+    return currentNode != null
+        && currentNode.hasKnownLeader()
+        && currentNode.getTerm() == applyingTerm;
   }
 
   @Override
@@ -362,6 +371,7 @@ public final class RatisLog implements ReplicatedLog {
     } else if (entry != null && position.index() > store.getAppliedIndex()) {
       // The condition skips the entries that a checkpoint includes beyond its position.
       long startNanos = loop.nanoTime();
+      applyingTerm = position.term();
       requireNonNull(listener).applyEntry(position.index(), entry);
       applyNanos.addAndGet(loop.nanoTime() - startNanos);
     }

@@ -62,6 +62,12 @@ public interface LeaderContext extends JobContext {
   /** Ends {@link #isLogFromCopy}, because no storage node has seen a later entry. */
   void confirmCopiedLog();
 
+  /** Returns whether this process has followed a leader whose log the nodes had confirmed. */
+  boolean hasFollowedConfirmedLeader();
+
+  /** Lets the followers learn that the nodes have confirmed this leader's log. */
+  void announceConfirmedLog();
+
   @Override
   default Authority createAuthority(long storageId) {
     StateSummary summary = getView().getSummary();

@@ -36,10 +36,13 @@ public final class ServingLoopContext implements LeaderContext {
   private final ReadBarriers barriers;
   private final ManagementLoopContext management;
   private final Map<Integer, RpcServer.Handler<?, ?>> handlers = new HashMap<>();
+  private final boolean followedConfirmedLeader;
   private boolean closed;
 
-  public ServingLoopContext(ServiceDependencies dependencies, MetadataState view) {
+  public ServingLoopContext(
+      ServiceDependencies dependencies, MetadataState view, boolean followedConfirmedLeader) {
     this.dependencies = dependencies;
+    this.followedConfirmedLeader = followedConfirmedLeader;
     this.view = view;
     rpcClient = new RpcClient(dependencies.network());
     batcher = new ProposalBatcher(dependencies, view.getSummary());
@@ -115,6 +118,16 @@ public final class ServingLoopContext implements LeaderContext {
   @Override
   public void confirmCopiedLog() {
     dependencies.log().confirmCopy();
+  }
+
+  @Override
+  public boolean hasFollowedConfirmedLeader() {
+    return followedConfirmedLeader;
+  }
+
+  @Override
+  public void announceConfirmedLog() {
+    batcher.markHistoryConfirmed();
   }
 
   @Override

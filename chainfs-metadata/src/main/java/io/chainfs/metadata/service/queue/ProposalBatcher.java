@@ -61,6 +61,7 @@ public final class ProposalBatcher {
   private boolean tokenKeyRequired;
   private int featureLevel;
   private int historyId;
+  private boolean historyConfirmed;
   private long clockNanos;
   private boolean flushScheduled;
 
@@ -200,6 +201,11 @@ public final class ProposalBatcher {
     return proposals;
   }
 
+  /** Later entries tell the followers that storage nodes have confirmed the log. */
+  public void markHistoryConfirmed() {
+    historyConfirmed = true;
+  }
+
   private Batch appendEntry(List<Proposal> proposals) {
     long nowNanos = eventLoop.nanoTime();
     long elapsedMillis = TimeUnit.NANOSECONDS.toMillis(nowNanos - clockNanos);
@@ -213,7 +219,7 @@ public final class ProposalBatcher {
     if (historyId == 0) {
       historyId = 1 + Math.floorMod(entry.getProposalId(), Integer.MAX_VALUE);
     }
-    entry.setHistoryId(historyId);
+    entry.setHistoryId(historyId).setHistoryConfirmed(historyConfirmed);
     if (tokenKeyRequired) {
       entry.setTokenKey(dependencies.generateTokenKey());
       tokenKeyRequired = false;
