@@ -8,6 +8,7 @@ import io.chainfs.simulation.cluster.ClientHost;
 import io.chainfs.simulation.cluster.ClusterOptions;
 import io.chainfs.simulation.cluster.SequentialReader;
 import io.chainfs.simulation.cluster.StorageHost;
+import io.chainfs.testing.ExpectedFailure;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -70,6 +71,30 @@ class FollowerScenarioTest {
 
     assertThat(log.awaitGrowth(1500)).isEqualTo(1500);
     assertThat(record).isNotDone();
+  }
+
+  @Test
+  @ExpectedFailure("the follower of a fan-out log")
+  void followerOfAFanOutStreamContinuesWithoutOneLink() {
+    FollowedLog log = new FollowedLog(new ClusterOptions().set("client.write.fan.out", "true"));
+    log.openFollower();
+    log.network.partition(log.client.getName(), log.chain.get(1).getName());
+    log.file.writeAndFlush(500);
+
+    assertThat(log.awaitGrowth(1000)).as("the follower of a fan-out log").isEqualTo(1500);
+  }
+
+  @Test
+  @ExpectedFailure("the wait after the read timeout")
+  void followerWithoutAnyLinkFailsAfterTheReadTimeout() {
+    FollowedLog log = new FollowedLog(new ClusterOptions());
+    log.openFollower();
+    log.chain.forEach(node -> log.network.partition(log.client.getName(), node.getName()));
+    log.file.writeAndFlush(500);
+    var growth = log.reader.getFile().awaitGrowth(1000, Duration.ofHours(1));
+    log.simulation.runFor(Duration.ofMinutes(3));
+
+    assertThat(growth).as("the wait after the read timeout").isCompletedExceptionally();
   }
 
   private static final class FollowedLog extends Scenario {

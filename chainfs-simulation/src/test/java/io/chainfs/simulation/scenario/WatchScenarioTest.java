@@ -11,9 +11,12 @@ import io.chainfs.protocol.message.WatchRequest;
 import io.chainfs.protocol.message.WatchResponse;
 import io.chainfs.simulation.cluster.ClusterOptions;
 import io.chainfs.simulation.cluster.SimulatedCluster;
+import io.chainfs.testing.ExpectedFailure;
 import io.chainfs.transport.simulation.Simulation;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class WatchScenarioTest extends Scenario {
@@ -55,6 +58,26 @@ class WatchScenarioTest extends Scenario {
     }
     assertThatThrownBy(() -> simulation.await(startPoll("/idle", oldCursor)))
         .hasStackTraceContaining("the cursor has expired");
+  }
+
+  /** Each empty page with {@code has_more} is one scan of the leader that serves only one watch. */
+  @Test
+  @ExpectedFailure("the scans of the same backlog")
+  void watchesShareTheScanOfABacklog() {
+    String cursor = getCursor();
+    for (int batch = 0; batch < 21; batch++) {
+      String prefix = "/busy/" + batch + "-";
+      IntStream.range(0, 100)
+          .mapToObj(index -> client.createDirectories(prefix + index, 0755))
+          .toList()
+          .forEach(simulation::await);
+    }
+    List<CompletableFuture<WatchResponse>> polls =
+        IntStream.range(0, 20).mapToObj(index -> startPoll("/idle/" + index, cursor)).toList();
+
+    assertThat(polls.stream().map(simulation::await).filter(WatchResponse::getHasMore).count())
+        .as("the scans of the same backlog")
+        .isLessThanOrEqualTo(1);
   }
 
   @Test
