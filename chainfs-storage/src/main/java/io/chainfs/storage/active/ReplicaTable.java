@@ -1,5 +1,7 @@
 package io.chainfs.storage.active;
 
+import static java.util.Objects.requireNonNull;
+
 import io.chainfs.protocol.ChainFsException;
 import io.chainfs.protocol.Limits;
 import io.chainfs.protocol.message.ErrorCode;
@@ -25,6 +27,9 @@ public final class ReplicaTable {
   private final LengthWitness witness;
   private final Map<Long, ActiveReplica> activeReplicas = new HashMap<>();
   private final Set<Long> unreportedDamage = new LinkedHashSet<>();
+
+  /** The members that {@link #requireWritableVolume} has reported although they are intact. */
+  private final Set<Long> blockedReplicaIds = new LinkedHashSet<>();
 
   /** Recently deleted unsealed replicas, which a delayed request must not create again. */
   private final Set<Long> tombstones = new LinkedHashSet<>();
@@ -174,11 +179,28 @@ public final class ReplicaTable {
    */
   public void requireWritableVolume(long replicaId) throws ChainFsException {
     if (store.isMovableFromBlockedVolume(replicaId)) {
+      blockedReplicaIds.add(replicaId);
       reportDamage(replicaId);
       throw new ChainFsException(
           ErrorCode.DISK_FAILED,
           "the data directory of replicaId=" + replicaId + " does not complete writes");
     }
+  }
+
+  /**
+   * Returns, once each, the replicas that {@link #requireWritableVolume} has reported and would now
+   * accept. The store announces no such return, because they have never been unavailable.
+   */
+  public List<Replica> takeUnblockedReplicas() {
+    blockedReplicaIds.removeIf(replicaId -> store.getReplica(replicaId) == null);
+    List<Replica> unblockedReplicas =
+        blockedReplicaIds.stream()
+            .filter(replicaId -> !store.isMovableFromBlockedVolume(replicaId))
+            .map(replicaId -> requireNonNull(store.getReplica(replicaId)))
+            .filter(Replica::isAvailable)
+            .toList();
+    unblockedReplicas.forEach(replica -> blockedReplicaIds.remove(replica.getReplicaId()));
+    return unblockedReplicas;
   }
 
   /**

@@ -66,6 +66,7 @@ public final class Shard {
   private final CopyService copies;
   private final StandbyService standbys;
   private final LoadMonitor monitor;
+  private Runnable openReplicaListener = () -> {};
   private long idleBlockCursor;
 
   /** Creates a shard for temporary data, which needs no witness. */
@@ -118,6 +119,7 @@ public final class Shard {
         .listUnavailableReplicas()
         .forEach(replica -> replicas.reportDamage(replica.getReplicaId()));
     replicas.setDamageListener(listener::onReplicaDamaged);
+    openReplicaListener = listener::onOpenReplicaRestored;
     streams.setFirstStreamListener(listener::onFirstStream);
     store.setOverloadSignal(streams::isOverloaded);
     store.setListener(
@@ -129,10 +131,7 @@ public final class Shard {
 
           @Override
           public void onReplicaRestored(Replica replica) {
-            replicas.cancelDamageReport(replica.getReplicaId());
-            if (!replica.isSealed()) {
-              listener.onOpenReplicaRestored();
-            }
+            reportRestoredReplica(replica);
           }
 
           @Override
@@ -145,6 +144,13 @@ public final class Shard {
             listener.onStoreFailed(cause);
           }
         });
+  }
+
+  private void reportRestoredReplica(Replica replica) {
+    replicas.cancelDamageReport(replica.getReplicaId());
+    if (!replica.isSealed()) {
+      openReplicaListener.run();
+    }
   }
 
   /** Thread-safe. */
@@ -187,6 +193,7 @@ public final class Shard {
 
   /** Returns this shard's part of a heartbeat. */
   public HeartbeatRequest collectReport(boolean includeIdleBlocks) {
+    replicas.takeUnblockedReplicas().forEach(this::reportRestoredReplica);
     HeartbeatRequest.Builder report =
         HeartbeatRequest.newBuilder()
             .setLoad(collectLoad())
