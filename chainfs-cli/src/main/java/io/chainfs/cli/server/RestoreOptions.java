@@ -102,7 +102,7 @@ final class RestoreOptions {
         report.blockCount(),
         report.storageNodeCount(),
         report.lostHostCount(),
-        describeMissingEntries(report.witnessedLogIndex() - report.logIndex()),
+        describeMissingEntries(report),
         report.openFileCount());
     report.possiblyShortenedPaths().forEach(path -> output.println("May be shortened: " + path));
     output.println("All multipart uploads are aborted.");
@@ -113,9 +113,13 @@ final class RestoreOptions {
     }
   }
 
-  private static String describeMissingEntries(long entryCount) {
-    if (entryCount <= 0) {
+  private static String describeMissingEntries(MetadataRestore.Report report) {
+    if (!report.sourceOutdated()) {
       return "No storage node has seen a later log entry than the source.";
+    }
+    long entryCount = report.witnessedLogIndex() - report.logIndex();
+    if (entryCount <= 0) {
+      return "The source lacks an unknown number of log entries that storage nodes have seen. Its own last entries may never have been committed.";
     }
     return entryCount < MIN_RESTORE_JUMP
         ? "The source lacks at least %d log entries.".formatted(entryCount)

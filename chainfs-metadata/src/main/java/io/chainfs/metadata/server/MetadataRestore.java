@@ -41,6 +41,7 @@ public final class MetadataRestore implements MemberFormatter.Restorer {
    *
    * @param logTerm 0 for a backup
    * @param witnessedLogIndex the highest index that a storage node has seen
+   * @param sourceOutdated whether a node has seen a log entry or a block that the source lacks
    * @param possiblyShortenedPaths the open files, if the nodes have seen a later state
    * @param accessKeyUsers the users whose access keys were deleted
    */
@@ -56,6 +57,7 @@ public final class MetadataRestore implements MemberFormatter.Restorer {
       int storageNodeCount,
       long lostHostCount,
       long witnessedLogIndex,
+      boolean sourceOutdated,
       List<String> possiblyShortenedPaths,
       List<String> accessKeyUsers) {}
 
@@ -160,6 +162,7 @@ public final class MetadataRestore implements MemberFormatter.Restorer {
             survey.nodes().size(),
             survey.countLostHosts(),
             survey.witnessedLogIndex(),
+            survey.sourceOutdated(),
             survey.sourceOutdated() ? listOpenPaths(state) : List.of(),
             RestorePreparation.listAccessKeyUsers(store));
     byte[] tokenKey = new byte[BlockTokens.KEY_BYTES];

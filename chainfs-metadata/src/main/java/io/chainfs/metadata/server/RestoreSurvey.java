@@ -160,8 +160,7 @@ public final class RestoreSurvey {
             floor,
             Math.max(floor, findMaxBlockId() + floorIncrement),
             witnessedLogIndex,
-            witnessedLogIndex > source.getAppliedIndex()
-                || findMaxBlockId() > source.getSummary().getLastBlockId());
+            lacksWitnessedEntry() || findMaxBlockId() > source.getSummary().getLastBlockId());
     if (result.countLostHosts() >= Limits.REPLICA_COUNT && !nodeList.acceptDataLoss()) {
       problems.add(
           "lostHostCount=%d hosts may hold all replicas of a block; start more nodes, or add --accept-data-loss"
@@ -172,6 +171,13 @@ public final class RestoreSurvey {
           ErrorCode.INSUFFICIENT_NODES, "nothing was restored: " + String.join(". ", problems));
     }
     return result;
+  }
+
+  /** The uncommitted entries of a deposed leader have the indexes of later, committed ones. */
+  private boolean lacksWitnessedEntry() {
+    return answersByStorageId.values().stream()
+        .map(SurveyNodeResponse::getHistory)
+        .anyMatch(history -> !source.containsEntry(history.getLogIndex(), history.getLogTerm()));
   }
 
   /** Follows {@link #queryNodes}. A minority of wrong clocks does not affect the result. */

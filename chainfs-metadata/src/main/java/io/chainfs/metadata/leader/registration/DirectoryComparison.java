@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.chainfs.metadata.message.NodeRecord;
 import io.chainfs.metadata.state.command.NodeSuccession;
+import io.chainfs.metadata.state.node.NodeTable;
 import io.chainfs.protocol.DirectorySets;
 import io.chainfs.protocol.message.DirectorySet;
 import io.chainfs.protocol.message.RegisterNodeRequest;
@@ -129,6 +130,20 @@ record DirectoryComparison(
         || DirectorySets.decode(record.getJournalFileSystem())
             .flatMap(recorded -> getSet().filter(set -> !DirectorySets.containsIds(set, recorded)))
             .isPresent();
+  }
+
+  /**
+   * Returns whether the node has served from exactly these directories in the history that a
+   * restore has discarded. Its journal forgets a volume only after an acceptance.
+   */
+  boolean isAcceptedInDiscardedHistory() {
+    return record.getRestoredReplicaId() != 0
+        && NodeTable.needsRegistration(record)
+        && getSet().isPresent()
+        && !hasOldJournal()
+        && !request.getJournalDamaged()
+        && !request.getVolumeMissing()
+        && displacedNodes.isEmpty();
   }
 
   /** A missing mount leaves the configured paths equal, so it never passes for a move. */

@@ -26,6 +26,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -115,8 +116,29 @@ record LastReplicaVerifier(
     return check
         .queryNodes()
         .thenApply(
-            confirmedIds ->
-                blocks.stream().filter(block -> isUnconfirmed(block, confirmedIds)).findFirst());
+            confirmedIds -> {
+              Set<Long> absentIds = listAbsentIds(check);
+              return blocks.stream()
+                  .filter(block -> isUnconfirmed(block, confirmedIds))
+                  .filter(block -> !isDiscarded(block, absentIds))
+                  .findFirst();
+            });
+  }
+
+  private static Set<Long> listAbsentIds(ReplicaQuery query) {
+    return query.listLosses().stream()
+        .flatMap(losses -> losses.getAbsentReplicaIdsList().stream())
+        .collect(Collectors.toSet());
+  }
+
+  /**
+   * Returns whether the history that a restore has discarded deleted or moved the block. That
+   * history has also given up the old disk, so this acceptance loses nothing more.
+   */
+  private boolean isDiscarded(BlockRecord block, Set<Long> absentIds) {
+    return change.isAcceptedInDiscardedHistory()
+        && block.getReplicasList().stream()
+            .allMatch(replica -> replica.getAbsent() || absentIds.contains(replica.getReplicaId()));
   }
 
   private boolean isTrusted(BlockRecord block, ReplicaRecord replica) {
