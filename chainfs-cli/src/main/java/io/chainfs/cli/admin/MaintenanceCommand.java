@@ -76,10 +76,15 @@ final class MaintenanceCommand extends ClientCommand {
       return;
     }
     NodeInfo node = admin.setMaintenance(nodeName, cancel ? Duration.ZERO : duration);
-    if (awaitCompletion && !cancel && node.getState() == NodeState.NODE_MAINTENANCE) {
+    if (awaitCompletion && !cancel && isOutOfService(node)) {
       node = awaitSafeStop(admin, node);
     }
     output.printReport(node, NodesCommand.createTable(List.of(node))::print);
+  }
+
+  /** A dead node keeps that state in maintenance, and clients may still reach it. */
+  private static boolean isOutOfService(NodeInfo node) {
+    return node.getState() == NodeState.NODE_MAINTENANCE || node.getState() == NodeState.NODE_DEAD;
   }
 
   private NodeInfo awaitSafeStop(ChainFsAdmin admin, NodeInfo initial) throws IOException {
@@ -90,9 +95,7 @@ final class MaintenanceCommand extends ClientCommand {
               admin,
               initial,
               getErrorWriter(),
-              current ->
-                  current.getState() == NodeState.NODE_MAINTENANCE
-                      && current.getLoad().getStreamCount() == 0);
+              current -> isOutOfService(current) && current.getLoad().getStreamCount() == 0);
       Optional<String> conflict = admin.findStopConflict(node.getStorageId());
       if (conflict.isEmpty()) {
         return node;

@@ -183,6 +183,11 @@ public final class MetadataState implements StateView {
     return tables.unfencedDeletions;
   }
 
+  @Override
+  public boolean hasUnfencedDeletions() {
+    return !tables.unfencedDeletions.isEmpty();
+  }
+
   /** Records as unfenced whatever may have been deleted without an {@code UnfencedDeletion}. */
   public void addUnknownDeletions() {
     if (containsDeletedOpenFiles(UnfencedDeletions.ALL_FILES)

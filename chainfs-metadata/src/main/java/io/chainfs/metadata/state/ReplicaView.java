@@ -53,6 +53,9 @@ public interface ReplicaView {
 
   DeletionBatch listDeletions(long storageId, int limit);
 
+  /** Returns whether the writer of some deleted file may still get acks. */
+  boolean hasUnfencedDeletions();
+
   /** Lists a node's quarantined replicas in ascending order of replica ID. */
   List<QuarantineRecord> listQuarantine(long storageId, long startAfterReplicaId, int limit);
 }

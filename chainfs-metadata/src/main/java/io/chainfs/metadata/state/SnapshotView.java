@@ -16,6 +16,7 @@ import io.chainfs.metadata.state.replica.RepairIndex;
 import io.chainfs.metadata.state.replica.ReplicaIndex;
 import io.chainfs.metadata.state.replica.ReplicaIndex.DeletionBatch;
 import io.chainfs.metadata.state.replica.ReplicaIndex.IndexedReplica;
+import io.chainfs.metadata.state.store.Key;
 import io.chainfs.metadata.state.store.Notifications;
 import io.chainfs.metadata.state.store.RecordStore;
 import io.chainfs.metadata.state.store.Table;
@@ -126,6 +127,12 @@ public final class SnapshotView implements ReplicaView {
   @Override
   public DeletionBatch listDeletions(long storageId, int limit) {
     return replicas.listDeletions(storageId, limit);
+  }
+
+  @Override
+  public boolean hasUnfencedDeletions() {
+    Key prefix = Table.UNFENCED_DELETIONS.prefix();
+    return !records.scan(Table.UNFENCED_DELETIONS, prefix, prefix.getPrefixEnd(), 1).isEmpty();
   }
 
   @Override

@@ -293,6 +293,7 @@ public final class AdminService {
               if (error != null) {
                 // The end of this outage withdraws the declaration.
                 liveness.startOutage(node, "it did not answer the probe of declare-lost");
+                node.declareLost();
               }
               return declaration.setUnavailableOnly(error == null);
             })

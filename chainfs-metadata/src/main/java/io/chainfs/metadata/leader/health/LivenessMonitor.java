@@ -238,6 +238,7 @@ public final class LivenessMonitor implements NodeRegistry.Listener {
 
   private void endOutage(Node node) {
     node.returnMillis = runtime.getTimeMillis();
+    node.declaredLost = false;
     node.previousOutageMillis = node.inMaintenance ? 0 : node.getUnreachableMillis();
     logger.info("Node {} is reachable again after {} ms", node, node.getUnreachableMillis());
     changeLiveness(node, Liveness.SERVING, LeaderEvent.NODE_RETURNED);

@@ -39,6 +39,9 @@ public final class Node implements NodeView {
   /** When the next heartbeat is overdue, if the latest one arrived during the current outage. */
   long outageHeartbeatDeadlineMillis = Long.MIN_VALUE;
 
+  /** An operator has told this leader that the current outage is permanent. */
+  boolean declaredLost;
+
   boolean draining;
   boolean inMaintenance;
 
@@ -151,6 +154,15 @@ public final class Node implements NodeView {
   @Override
   public boolean isInMaintenance() {
     return inMaintenance;
+  }
+
+  public boolean isDeclaredLost() {
+    return declaredLost;
+  }
+
+  /** Has no effect on a reachable node. The end of the outage withdraws the declaration. */
+  public void declareLost() {
+    declaredLost = !isReachable();
   }
 
   /** Returns 0 for a reachable node. */

@@ -1,10 +1,14 @@
 package io.chainfs.metadata.leader.health;
 
+import static java.util.Objects.requireNonNull;
+
 import io.chainfs.metadata.leader.node.NodeListener;
 import io.chainfs.metadata.leader.node.NodeSet;
 import io.chainfs.metadata.leader.runtime.JobRuntime;
+import io.chainfs.metadata.leader.runtime.LeaderRuntime;
 import io.chainfs.metadata.message.NodeRecord;
 import io.chainfs.metadata.service.runtime.ServiceSettings;
+import io.chainfs.metadata.state.block.Blocks;
 import io.chainfs.metadata.state.node.NodeTable;
 import io.chainfs.protocol.Limits;
 import io.chainfs.protocol.NodeWarnings;
@@ -26,7 +30,7 @@ public final class NodeRegistry implements NodeSet<Node> {
   /** A listener on the serving loop. */
   public interface Listener extends NodeListener<Node> {}
 
-  private final JobRuntime runtime;
+  private final LeaderRuntime runtime;
   private final Map<Long, Node> nodesByStorageId = new HashMap<>();
   private final List<Node> nodes = new ArrayList<>();
   private final Map<String, Integer> nodeCountsByRack = new HashMap<>();
@@ -36,7 +40,7 @@ public final class NodeRegistry implements NodeSet<Node> {
   private boolean racksBalanced;
   private long rackBalanceExpiryMillis = Long.MIN_VALUE;
 
-  public NodeRegistry(JobRuntime runtime, Collection<NodeRecord> records) {
+  public NodeRegistry(LeaderRuntime runtime, Collection<NodeRecord> records) {
     this.runtime = runtime;
     defaultBlockSize = runtime.getContext().getSettings().get(ServiceSettings.BLOCK_SIZE);
     heartbeatIntervals = new HeartbeatIntervals(runtime.getContext().getSettings());
@@ -140,7 +144,7 @@ public final class NodeRegistry implements NodeSet<Node> {
                 !node.hasSentHeartbeat() ? -1 : runtime.getTimeMillis() - node.heartbeatMillis)
             .setLoad(node.load.toBuilder().clearLinks());
     if (!node.isReachable()) {
-      info.getLoadBuilder().clearStreamCount();
+      info.getLoadBuilder().setStreamCount(node.inMaintenance ? countLeasedReplicas(node) : 0);
     }
     boolean decommissioning = node.record.getDecommissioning();
     long replicaCount = runtime.getView().getReplicaCount(node.getStorageId());
@@ -166,7 +170,7 @@ public final class NodeRegistry implements NodeSet<Node> {
                       Instant.ofEpochSecond(node.record.getMaintenanceEndMillis() / 1000),
                       node.isReachable()
                           ? node.load.getStreamCount() + " streams remain"
-                          : "unreachable"));
+                          : describeUnreachableStreams(info.getLoad().getStreamCount())));
     } else if (!node.isReachable()) {
       info.setState(node.isDead() ? NodeState.NODE_DEAD : NodeState.NODE_UNREACHABLE)
           .setStateReason(node.unreachableReason);
@@ -194,6 +198,25 @@ public final class NodeRegistry implements NodeSet<Node> {
         && NodeTable.hasMissedRestore(node.record)
         && NodeTable.isLostIfSilent(node.record)
         && node.record.getDecommissioningRestored();
+  }
+
+  /** Bounds the streams of a node that sends no heartbeats, but that writers may still reach. */
+  private int countLeasedReplicas(Node node) {
+    return (int)
+        runtime.getView().getOpenFiles().values().stream()
+            .filter(file -> file.getRecoveryStamp() == 0)
+            .flatMap(file -> file.getBlockIdsList().stream())
+            .map(blockId -> requireNonNull(runtime.getView().getBlock(blockId)))
+            .filter(block -> !block.getSealed())
+            .flatMap(block -> Blocks.getValidReplicas(block).stream())
+            .filter(replica -> replica.getStorageId() == node.getStorageId())
+            .count();
+  }
+
+  private static String describeUnreachableStreams(int streamCount) {
+    return streamCount == 0
+        ? "unreachable"
+        : "unreachable, but writers may still have %d streams on it".formatted(streamCount);
   }
 
   /** The undo of a restore needs them. Returns an empty string if there are none. */

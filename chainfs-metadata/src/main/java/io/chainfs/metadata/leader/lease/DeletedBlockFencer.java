@@ -57,8 +57,7 @@ public final class DeletedBlockFencer {
         boolean valid = replica.getState() == ReplicaState.REPLICA_VALID;
         // A member that was invalidated after its commit may be the only one that still answers.
         boolean committed = valid || replica.hasIntactSequences();
-        // An operator has declared a removed node lost.
-        if (committed && runtime.getView().getNode(replica.getStorageId()) != null) {
+        if (committed && !isStopped(replica.getStorageId())) {
           if (Counters.isRestoredBlockId(block.getBlockId(), runtime.getView().getSummary())) {
             sendFence(block.getBlockId(), replica);
           } else {
@@ -82,6 +81,12 @@ public final class DeletedBlockFencer {
     return failAfterTimeout(runtime, result, unfencedBlockIds::size);
   }
 
+  /** {@code NodeRemover} keeps the record of a node that may serve an unfenced block. */
+  private boolean isStopped(long storageId) {
+    Node node = context.registry().findNode(storageId);
+    return runtime.getView().getNode(storageId) == null || (node != null && node.isDeclaredLost());
+  }
+
   static CompletableFuture<Void> failAfterTimeout(
       LeaderRuntime runtime, CompletableFuture<Void> fence, LongSupplier unfencedCount) {
     if (fence.isDone()) {
@@ -96,7 +101,7 @@ public final class DeletedBlockFencer {
               fence.completeExceptionally(
                   new ChainFsException(
                       ErrorCode.UNAVAILABLE,
-                      "the path is deleted, but its writers are not fenced because no member of chainCount=%d answers"
+                      "the path is deleted, but its writers are not fenced because no member of chainCount=%d answers; start one, or run 'admin declare-lost' for each that has stopped for good"
                           .formatted(count)));
             });
     return fence.thenRun(timer::cancel);

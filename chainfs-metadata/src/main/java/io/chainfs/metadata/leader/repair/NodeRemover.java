@@ -50,10 +50,19 @@ final class NodeRemover {
     return node.isDead()
         && !runtime.getView().getSummary().hasReversibleRestoreMillis()
         && (node.getRecord().getReplaced() || (node.isDecommissioning() && !needsRecord(node)))
+        && !mayServeDeletedFile(node)
         && runtime.getView().getReplicaCount(node.getStorageId()) == 0
         && requireNonNull(runtime.getView().getNode(node.getStorageId()))
                 .getQuarantinedReplicaCount()
             == 0;
+  }
+
+  /**
+   * A dead node may be running behind a partition, and a deletion no longer waits for a removed
+   * one. Only a successor at its address proves that it has stopped.
+   */
+  private boolean mayServeDeletedFile(NodeStatus node) {
+    return !node.getRecord().getReplaced() && runtime.getView().hasUnfencedDeletions();
   }
 
   /** Below feature level 5, only the record reveals a start in the node's bare mount points. */

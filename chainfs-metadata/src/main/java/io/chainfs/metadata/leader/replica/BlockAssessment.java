@@ -184,11 +184,11 @@ public final class BlockAssessment {
   /**
    * Returns whether the block is no less readable after a planned stop of the node and of those in
    * maintenance. A stop loses nothing, so a compared inventory can stand in for a confirmation.
+   * Clients may still reach a node that the leader does not, so its replica is needed too.
    */
   public boolean canStop(long storageId, Set<Long> confirmedReplicaIds) {
     List<Holder> valid = listHolders(holder -> holder.status().isValid());
     return valid.stream().noneMatch(holder -> holder.node().getStorageId() == storageId)
-        || valid.stream().noneMatch(holder -> holder.node().isReachable())
         || listReachable().stream()
             .filter(holder -> holder.node().getStorageId() != storageId)
             .filter(holder -> !holder.node().isInMaintenance())
