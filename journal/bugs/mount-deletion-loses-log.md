@@ -20,6 +20,6 @@ Without a trash, `DeletionGuard` refuses a file with a writer, and once a file t
 **Remaining, without a trash.** A log loses its late bytes if it is closed before the deletion and the copy was made through another mount, or if the move takes over an hour without a failed rename, and another program opens the log in between.
 
 **Tests.** `MountDurabilityIT.everyDeletionAndReplacementGoesToTheTrash`, `failedRenameDoesNotFailALaterDeletion` and `test_readers_continue_after_a_deletion_or_replacement`.
-`MountMoveIT` now runs the former `EBUSY` cases without a trash, with unchanged assertions.
+`MountMoveIT` now runs the former `EBUSY` cases without a trash, with their assertions. Its two cases that need a trash are in `MountDurabilityIT`.
 
 **Cost.** Deleted files hold quota until they are purged. An unlink or a replacing rename asks the leader whether the trash is enabled.

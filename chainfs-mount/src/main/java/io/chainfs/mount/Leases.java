@@ -25,6 +25,7 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.LockSupport;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -159,12 +160,10 @@ final class Leases {
     }
   }
 
-  /** Ends the lease of a descriptor that has changed nothing and may only hold a lock. */
-  void releaseLockHolder(Node node) {
+  /** Returns the writer of a descriptor that has changed nothing and may only hold a lock. */
+  @Nullable LeasedWriter findLockHolder(Node node) {
     LeasedWriter writer = node.writer;
-    if (writer != null && writer.possibleLockHolder && !writer.hasModifiedFile()) {
-      releaseWriter(writer);
-    }
+    return writer != null && writer.possibleLockHolder && !writer.hasModifiedFile() ? writer : null;
   }
 
   /**

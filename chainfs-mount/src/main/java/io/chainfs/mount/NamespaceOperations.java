@@ -4,6 +4,7 @@ import io.chainfs.client.ChainFsClient;
 import io.chainfs.client.FileStatus;
 import io.chainfs.client.LengthMode;
 import io.chainfs.client.Precondition;
+import io.chainfs.client.error.LeaseHeldException;
 import io.chainfs.mount.fuse.AttributeChange;
 import io.chainfs.mount.fuse.Attributes;
 import io.chainfs.mount.fuse.Errno;
@@ -82,7 +83,16 @@ record NamespaceOperations(
         return;
       }
       // logrotate replaces its state file while it has that file locked.
-      leases.releaseLockHolder(replacedNode);
+      LeasedWriter lockHolder = leases.findLockHolder(replacedNode);
+      if (lockHolder != null) {
+        try {
+          // Any other refusal of the rename must leave that lease alone.
+          resolver.renameNode(node, source, destination, overwrite);
+          return;
+        } catch (LeaseHeldException e) {
+          leases.releaseWriter(lockHolder);
+        }
+      }
       leases.runWithoutWriter(
           replacedNode,
           closed -> {

@@ -94,18 +94,48 @@ class MountDurabilityIT {
 
   @Test
   void failedRenameDoesNotFailALaterDeletion() throws IOException {
-    ChainFsOutputStream log = client.create(root + "/input/log");
+    client.createDirectories(root + "/done");
+    client.createDirectories(root + "/other/entry");
+    client.create(root + "/incoming/job/file").close();
+    runScript("stat incoming/job");
+    client.rename(root + "/incoming/job", root + "/done/job");
+    ChainFsOutputStream log = client.create(root + "/done/job/log");
     runScript(
         """
         python3 - <<'END'
-        import os, shutil
+        import contextlib, os, shutil
+        with contextlib.suppress(OSError):
+            os.rename("done/job", "other")
+        open("done/job/log").close()
         os.path.exists(b"caf\\xe9")
-        os.listdir("input")
+        os.listdir("done")
         os.mkdir("output")
-        shutil.rmtree("input")
+        shutil.rmtree("done")
         END
         """);
     log.abort();
+  }
+
+  @Test
+  void refusedRenameKeepsTheLeaseOfItsDestinationAndItsCopyUsesTheTrash() throws IOException {
+    client.createDirectories(root + "/logs");
+    client.getSnapshots().create(root + "/logs", "first");
+    runScript(
+        """
+        python3 - <<'END'
+        import contextlib, os, shutil
+        log = os.open("logs/log", os.O_CREAT | os.O_WRONLY | os.O_SYNC)
+        os.write(log, b"a")
+        idle = os.open("idle", os.O_CREAT | os.O_WRONLY | os.O_SYNC)
+        with contextlib.suppress(PermissionError):
+            os.rename("logs/log", "idle")
+        os.write(idle, b"c")
+        shutil.move("logs/log", "copy", lambda *paths: (shutil.copy2(*paths), os.write(log, b"b")))
+        END
+        """);
+
+    client.getTrash().restore(root + "/logs/log");
+    assertThat(readFile("logs/log") + readFile("idle")).isEqualTo("abc");
   }
 
   @Test

@@ -129,14 +129,16 @@ class MountProgramsIT {
     assertThat(byteCount).as("byte count at the former end").isEqualTo("3");
   }
 
-  /** The reading mount is stopped, so it cannot raise the length. A refusal is no wrong count. */
+  /**
+   * The reading mount is stopped, so it cannot raise the length. A refused page is no wrong count.
+   */
   private String copyAfterRemoteFlush(String call) throws IOException {
     String script =
         """
         printf old >log
         exec 3<"$SECOND/log" 4>"$SECOND/copy"
         python3 - <<'END'
-        import os, signal, threading
+        import errno, os, signal, threading
         writer = os.open("log", os.O_WRONLY | os.O_APPEND | os.O_DSYNC)
         os.kill(%1$d, signal.SIGSTOP)
         try:
@@ -145,8 +147,8 @@ class MountProgramsIT {
             threading.Timer(0.5, os.kill, (%1$d, signal.SIGCONT)).start()
         try:
             print(%2$s)
-        except OSError:
-            print(3)
+        except OSError as error:
+            print(3 if error.errno in (errno.EINVAL, errno.EIO) else error)
         END
         """;
     return runScript(script.formatted(second.getProcess().pid(), call)).strip();
