@@ -154,6 +154,23 @@ class GroupOperationsTest {
   }
 
   @Test
+  void staleNodesAtTheAddressesOfOthersConfirmNoOldLog() throws IOException {
+    List<String> addresses = restartOnDiskSnapshotWithStaleNodes(0);
+
+    for (int index = 0; index < 2; index++) {
+      fixture.callLeader(
+          MembershipMethods.REGISTER_NODE,
+          createNumberedRegistration(index, addresses.get(index + 2))
+              .setBootId(2)
+              .setExpectedBootId(1)
+              .build());
+    }
+
+    assertThatThrownBy(() -> callWithDefaultRequest(NamespaceMethods.LIST_DIRECTORY))
+        .hasMessageContaining("hostCount=2");
+  }
+
+  @Test
   void decommissionsReplaceTheMissingWitnesses() throws IOException {
     List<String> addresses = restartOnDiskSnapshotWithStaleNodes(2);
     assertThatThrownBy(() -> callWithDefaultRequest(AdminMethods.LIST_OPEN_FILES))
@@ -625,9 +642,18 @@ class GroupOperationsTest {
   }
 
   private Authority registerNumberedNode(int index, String address) throws IOException {
-    RegisterNodeRequest.Builder request = createRegistration().toBuilder();
-    request.setStorageId(index + 1).setAddress(address).setHost("host-" + index);
-    return fixture.callLeader(MembershipMethods.REGISTER_NODE, request.build()).getAuthority();
+    return fixture
+        .callLeader(
+            MembershipMethods.REGISTER_NODE, createNumberedRegistration(index, address).build())
+        .getAuthority();
+  }
+
+  private RegisterNodeRequest.Builder createNumberedRegistration(int index, String address) {
+    return createRegistration().toBuilder()
+        .setStorageId(index + 1)
+        .setAddress(address)
+        .setHost("host-" + index)
+        .addDirectories("/data");
   }
 
   private RegisterNodeRequest createRegistration() {

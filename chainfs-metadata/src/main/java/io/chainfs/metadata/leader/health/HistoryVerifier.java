@@ -187,7 +187,9 @@ public final class HistoryVerifier {
     }
     Set<String> silentHosts =
         listUnansweredNodes().stream()
-            .filter(node -> !NodeTable.isRetired(node.getRecord()))
+            // Another node's start at the same address replaces a node without an operator.
+            .filter(
+                node -> !NodeTable.isRetired(node.getRecord().toBuilder().clearReplaced().build()))
             .map(Node::getHost)
             .filter(host -> !witnessHosts.contains(host))
             .collect(Collectors.toSet());
