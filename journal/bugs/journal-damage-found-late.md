@@ -5,6 +5,7 @@
 - **Fix.**
   - `LogVerifier` reads what a start would replay, hourly and for `fsck --verify`. A new checkpoint repairs any damage, because the state is in memory.
   - Replay continues after a damaged batch. `DamagedBatch` substitutes each data record's stored checksum for its content; if that yields the batch's checksum, the damage is confined to replica bytes and the journal is not lost. After other damage, a sealed replica gets an unreadable extent for its gap.
+  - A later tester showed that a damaged record still hid the earlier chunks of its extent, because reads follow the records backward. A read now passes through a damaged record that lies after its range.
   - A damaged journal gets no checkpoint, and so no segment is recycled, until an operator has accepted the node with the usual check for last replicas.
 - **Rejected.** Marking the replica as damaged at the verification: all three were intact, and the file would have been reported as missing.
 - **Tests.** `JournalDamageTest` and `DamagedJournalScenarioTest`. `StoreFaultTest`'s lost journal now has a zeroed page, because a flipped data bit no longer loses it.

@@ -150,8 +150,15 @@ public final class LogRange {
       file.read((long) offset + readBytes, record.limit(recordBytes));
       readCount++;
     }
-    return record.getInt(DataRecord.CHECKSUM_INDEX)
-        == DataRecord.computeChecksum(checksum, record, 0);
+    if (record.getInt(DataRecord.CHECKSUM_INDEX)
+        == DataRecord.computeChecksum(checksum, record, 0)) {
+      return true;
+    }
+    // A damaged record after the range only leads to its predecessor, which is verified in turn.
+    int previousOffset = record.getInt(DataRecord.PREVIOUS_INDEX);
+    return expectedEnd - length >= end
+        && previousOffset >= DataRecord.NO_PREVIOUS_RECORD
+        && previousOffset < offset;
   }
 
   /** Returns the block offset of the record. */

@@ -36,6 +36,30 @@ class JournalDamageTest {
   }
 
   @Test
+  void damagedRecordsHideNoEarlierChunkOfTheirExtent() throws ChainFsException {
+    Replica replica = fixture.createReplica(1, CHUNK_BYTES, false);
+    for (int index = 1; index < 4; index++) {
+      fixture.appendDurably(replica, CHUNK_BYTES, false);
+    }
+    fixture.simulation.await(replica.seal(4L * CHUNK_BYTES));
+    fixture.losePower();
+    fixture.flipBitOfLoggedBytes(1, 2 * CHUNK_BYTES);
+    fixture.openStore();
+
+    int failureCount = 0;
+    for (int offset = 0; offset < 4 * CHUNK_BYTES; offset += CHUNK_BYTES) {
+      CompletableFuture<Replica.Chunks> read = fixture.getReplica(1).read(offset, CHUNK_BYTES);
+      fixture.simulation.runUntil(read::isDone);
+      if (read.isCompletedExceptionally()) {
+        failureCount++;
+      } else {
+        StoreFixture.verifyChunks(1, offset, CHUNK_BYTES, read.join());
+      }
+    }
+    assertThat(failureCount).isOne();
+  }
+
+  @Test
   void sealedReplicasOutlastALostBatch() throws ChainFsException {
     writeReplicas();
     fixture.simulation.await(fixture.getReplica(2).seal(REPLICA_BYTES));
