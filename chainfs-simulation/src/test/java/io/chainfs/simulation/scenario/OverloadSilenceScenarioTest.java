@@ -27,14 +27,13 @@ class OverloadSilenceScenarioTest extends Scenario {
 
   @Test
   void logKeepsItsChainWhileAllNodesWaitForCores() {
-    // The nodes measure a mean delay of 25 ms, which excuses 2.5 s of silence.
     file.writeAndFlush(300);
     for (int round = 0; round < 100; round++) {
       simulation.schedule(
-          Duration.ofMillis(130L * round),
+          Duration.ofMillis(100L * round),
           () -> cluster.getStorageHosts().forEach(StorageHost::pause));
       simulation.schedule(
-          Duration.ofMillis(130L * round + 120),
+          Duration.ofMillis(100L * round + 90),
           () -> cluster.getStorageHosts().forEach(StorageHost::resume));
     }
     for (int round = 0; round < 30; round++) {

@@ -15,6 +15,7 @@ final class LoopDelayMeter {
   private final StallHistory stalls;
   private EventLoop.@Nullable Timer timer;
   private Duration interval = MIN_INTERVAL;
+  private long nextIntervalNanos = Long.MAX_VALUE;
   private long dueNanos;
   private double squaredDelayNanos;
 
@@ -48,14 +49,20 @@ final class LoopDelayMeter {
 
   private void scheduleTimer() {
     recordDelay();
-    dueNanos = loop.nanoTime() + interval.toNanos();
-    timer = loop.schedule(interval, this::scheduleTimer);
+    long intervalNanos = Math.min(nextIntervalNanos, interval.toNanos());
+    nextIntervalNanos = 2 * intervalNanos;
+    dueNanos = loop.nanoTime() + intervalNanos;
+    timer = loop.schedule(Duration.ofNanos(intervalNanos), this::scheduleTimer);
   }
 
   private void recordDelay() {
     long nowNanos = loop.nanoTime();
     if (timer != null && nowNanos - dueNanos > 0) {
       squaredDelayNanos += Math.pow((double) (nowNanos - dueNanos), 2);
+      if (nowNanos - dueNanos > MIN_INTERVAL.toNanos()) {
+        // A long interval would miss most of the next delay too.
+        nextIntervalNanos = MIN_INTERVAL.toNanos();
+      }
       stalls.recordStall(Stall.Cause.PAUSE, 0, dueNanos, nowNanos);
       dueNanos = nowNanos;
     }
