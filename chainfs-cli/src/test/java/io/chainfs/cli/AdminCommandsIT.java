@@ -149,6 +149,12 @@ class AdminCommandsIT {
     cluster.start();
 
     assertThat(runner.expectSuccess("cat", "/saved")).isEqualTo("x");
+    // The quarantined later file would make the decommission of another test wait.
+    await()
+        .until(
+            () ->
+                runner.runCommand("admin", "quarantine", "--purge", "--confirm", "1000").exitCode()
+                    == 0);
   }
 
   /** Creates a file with one block and returns the addresses of its replicas. */

@@ -4,6 +4,7 @@ import io.chainfs.protocol.AdminMethods;
 import io.chainfs.protocol.message.AcceptDirectoriesRequest;
 import io.chainfs.protocol.message.ListNodesRequest;
 import io.chainfs.protocol.message.NodeInfo;
+import io.chainfs.protocol.message.PurgeQuarantineRequest;
 import io.chainfs.transport.rpc.MetadataChannel;
 import io.chainfs.transport.rpc.RpcClient;
 import io.chainfs.transport.simulation.SimulatedProcess;
@@ -25,6 +26,7 @@ public final class DiskOperator {
   private MetadataChannel channel;
   private boolean watching;
   private boolean acceptsDataLoss;
+  private boolean acceptsQuarantineLoss;
 
   DiskOperator(Simulation simulation, StorageHost host, List<String> memberAddresses) {
     this.simulation = simulation;
@@ -87,15 +89,35 @@ public final class DiskOperator {
     check.whenComplete((result, error) -> simulation.schedule(CHECK_INTERVAL, this::checkHost));
   }
 
-  /** Gives up quarantined replicas, but no block of a file. */
+  /**
+   * From now on, a refusal for a quarantined replica leads to a purge. The operator overrides it
+   * only for a replica that is longer than its block or belongs to a restore, which no purge may
+   * free.
+   */
+  public void allowQuarantineLoss() {
+    acceptsQuarantineLoss = true;
+  }
+
   private CompletableFuture<Void> acceptUnlessNeeded(NodeInfo node) {
     return acceptChange(node, acceptsDataLoss)
         .thenRun(() -> {})
-        .exceptionallyCompose(
-            error ->
-                String.valueOf(error.getMessage()).contains("quarantined replicaId")
-                    ? acceptChange(node, /* acceptDataLoss= */ true).thenRun(() -> {})
-                    : CompletableFuture.failedFuture(error));
+        .exceptionallyCompose(error -> handleRefusal(node, error).thenRun(() -> {}));
+  }
+
+  private CompletableFuture<?> handleRefusal(NodeInfo node, Throwable error) {
+    String message = String.valueOf(error.getMessage());
+    if (!acceptsQuarantineLoss || !message.contains("quarantined replicaId")) {
+      return CompletableFuture.failedFuture(error);
+    }
+    return message.contains("longer than its block") || message.contains("the restore or its undo")
+        ? acceptChange(node, /* acceptDataLoss= */ true)
+        : getChannel()
+            .call(
+                AdminMethods.PURGE_QUARANTINE,
+                PurgeQuarantineRequest.newBuilder()
+                    .setConfirmedReplicaCount(Long.MAX_VALUE)
+                    .build(),
+                CALL_TIMEOUT);
   }
 
   private boolean mayBeWaiting() {

@@ -41,6 +41,7 @@ final class Supervisor {
     cluster
         .getStorageHosts()
         .forEach(host -> host.getOperator().watchHost(/* acceptDataLoss= */ false));
+    cluster.getStorageHosts().forEach(host -> host.getOperator().allowQuarantineLoss());
     restartExitedNodes();
     declareDestroyedNodesLost();
   }

@@ -1,7 +1,8 @@
 package io.chainfs.simulation.invariant;
 
-import io.chainfs.metadata.message.BlockRecord;
+import io.chainfs.metadata.message.QuarantineRecord;
 import io.chainfs.metadata.state.StateView;
+import io.chainfs.metadata.state.block.Quarantine;
 import io.chainfs.protocol.AdminMethods;
 import io.chainfs.protocol.Limits;
 import io.chainfs.protocol.message.ListNodesRequest;
@@ -10,7 +11,9 @@ import io.chainfs.protocol.message.LocatedBlock;
 import io.chainfs.protocol.message.NodeInfo;
 import io.chainfs.protocol.message.NodeState;
 import io.chainfs.protocol.message.OpenFileInfo;
+import io.chainfs.protocol.message.PurgeQuarantineRequest;
 import io.chainfs.protocol.message.ReplicaLocation;
+import io.chainfs.protocol.message.ReplicaReport;
 import io.chainfs.protocol.message.StandbyState;
 import io.chainfs.protocol.message.TrashSelection;
 import io.chainfs.simulation.cluster.ClientHost;
@@ -202,6 +205,7 @@ public final class Liveness {
   }
 
   private Optional<String> findOrphan(List<Block> blocks) {
+    purgeKeptReplicas();
     Set<Long> referencedIds = new HashSet<>();
     blocks.forEach(
         block ->
@@ -215,7 +219,6 @@ public final class Liveness {
             host ->
                 host.listReplicas().stream()
                     .filter(replica -> !referencedIds.contains(replica.getReplicaId()))
-                    .filter(replica -> !isKeptForAnOperator(host, replica))
                     .map(
                         replica ->
                             "%s keeps the unreferenced replicaId=%d"
@@ -223,20 +226,27 @@ public final class Liveness {
         .findFirst();
   }
 
-  /** A quarantined replica whose bytes no block is known to have waits for a purge. */
-  private boolean isKeptForAnOperator(StorageHost host, Replica replica) {
+  /** The operator purges once every replica that can expire has done so. */
+  private void purgeKeptReplicas() {
     StateView state = cluster.getMetadataHosts().get(0).readState();
-    BlockRecord block = state.getBlock(replica.getBlockId());
-    boolean unique =
-        block == null
-            ? !replica.isSealed() || replica.getReplicaId() <= state.getSummary().getRestoreFloor()
-            : replica.getLength() > block.getLength();
-    return unique
-        && !state.getSummary().hasReversibleRestoreMillis()
-        && state
-            .listQuarantine(host.getStore().getStorageId(), replica.getReplicaId() - 1, 1)
-            .stream()
-            .anyMatch(record -> record.getReplica().getReplicaId() == replica.getReplicaId());
+    List<ReplicaReport> replicas =
+        state.getNodes().stream()
+            .flatMap(
+                node -> state.listQuarantine(node.getStorageId(), 0, Integer.MAX_VALUE).stream())
+            .map(QuarantineRecord::getReplica)
+            .toList();
+    if (!replicas.isEmpty()
+        && replicas.stream()
+            .allMatch(
+                replica ->
+                    Quarantine.isKeptUntilPurge(
+                        replica, state.getBlock(replica.getBlockId()), state.getSummary()))) {
+      client
+          .getClient()
+          .call(
+              AdminMethods.PURGE_QUARANTINE,
+              PurgeQuarantineRequest.newBuilder().setConfirmedReplicaCount(Long.MAX_VALUE).build());
+    }
   }
 
   private Optional<String> findWrongContent(List<Block> blocks) {

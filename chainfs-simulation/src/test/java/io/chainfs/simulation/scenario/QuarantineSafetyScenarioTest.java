@@ -41,7 +41,7 @@ class QuarantineSafetyScenarioTest extends Scenario {
     simulation.runFor(Duration.ofSeconds(10));
 
     assertThat(simulation.awaitFailure(acceptDirectories(chain.get(0))))
-        .hasMessageContaining("quarantined replicaId");
+        .hasMessageContaining("lostHostCount=2");
 
     chain.get(1).start();
     simulation.runFor(Duration.ofSeconds(10));

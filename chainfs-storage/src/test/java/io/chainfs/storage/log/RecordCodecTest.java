@@ -3,6 +3,7 @@ package io.chainfs.storage.log;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.chainfs.protocol.ChainFsException;
+import io.chainfs.protocol.message.ErrorCode;
 import io.chainfs.storage.disk.CorruptDataException;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
@@ -27,7 +28,10 @@ class RecordCodecTest {
       payload.writerIndex(random.nextBoolean() ? length : random.nextInt(length));
       try {
         assertThat(transcodeRecords(payload).readableBytes()).isLessThan(3 * length);
-      } catch (CorruptDataException | ChainFsException expected) {
+      } catch (CorruptDataException expected) {
+        corruptCount++;
+      } catch (ChainFsException unknownType) {
+        assertThat(unknownType.getCode()).isEqualTo(ErrorCode.UNSUPPORTED_VERSION);
         corruptCount++;
       }
     }

@@ -50,13 +50,14 @@ record LastReplicaVerifier(
     for (long storageId : storageIds) {
       result = result.thenCompose(checked -> scanReplicas(storageId));
     }
+    result = result.thenCompose(checked -> checkLostHosts());
     // The quarantine follows, so that its refusal implies that all other blocks are safe.
     QuarantineVerifier quarantine =
         new QuarantineVerifier(runtime, registry, this::findWaitingNode);
     for (long storageId : storageIds) {
       result = result.thenCompose(checked -> quarantine.scanReplicas(storageId, 0));
     }
-    return result.thenCompose(checked -> checkLostHosts());
+    return result;
   }
 
   private CompletableFuture<Void> scanReplicas(long storageId) {

@@ -117,10 +117,17 @@ record QuarantineVerifier(
     return copy.getStamp() >= Math.max(minStamp, replica.getStamp());
   }
 
-  private static ChainFsException createRefusal(ReplicaReport replica) {
+  private ChainFsException createRefusal(ReplicaReport replica) {
+    BlockRecord block = runtime.getView().getBlock(replica.getBlockId());
+    String reason = "";
+    if (runtime.getView().getSummary().hasReversibleRestoreMillis()) {
+      reason = ", which the restore or its undo may need";
+    } else if (block != null && block.getSealed() && replica.getLength() > block.getLength()) {
+      reason = ", which is longer than its block";
+    }
     return new ChainFsException(
         ErrorCode.BLOCK_UNAVAILABLE,
-        "the new directories lack the quarantined replicaId=%d of blockId=%d, and no other holder of its bytes has confirmed it. Mount the disks and start all nodes. If those bytes are lost for good or not needed, repeat with --accept-data-loss"
-            .formatted(replica.getReplicaId(), replica.getBlockId()));
+        "the new directories lack the quarantined replicaId=%d of blockId=%d%s, and no other holder of its bytes has confirmed it. Mount the disks and start all nodes. If those bytes are lost for good or not needed, repeat with --accept-data-loss"
+            .formatted(replica.getReplicaId(), replica.getBlockId(), reason));
   }
 }
