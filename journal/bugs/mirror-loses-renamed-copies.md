@@ -18,6 +18,9 @@ A user's sync also could not delete its copy of nested read-only directories, an
 
 With `--no-owner`, a copy had its original's group bits under another group. It now gets only the bits that the original gives both its group and others, and its permissions change before an append.
 
+A model tester found two faults in this fix. It renamed a file that an application was writing in the mirror; an open file is now taken over first, which refuses that (`neverRenamesTheFileOfAnApplicationInTheDestination`).
+And the tag of an open log's copy survived another program's append. A single sync now includes the length. The tag that `--follow` sets cannot, so CRCs still decide for such a copy.
+
 ## Options for renames
 
 - **Delete only after all other changes are mirrored.** It needs no format, but a replacement cannot wait: the new log would not be mirrored meanwhile, and a swap has no order. One failing path would stop all deletions.

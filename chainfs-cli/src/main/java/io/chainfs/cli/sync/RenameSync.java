@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
@@ -169,12 +170,16 @@ record RenameSync(EntrySync.Context context, Destination destination, Job job) {
 
   /** Returns 0 if the original is unknown. */
   private long getOriginalId(FileStatus copy) {
+    return findLog(copy)
+        .map(FileCopy::getOriginalFileId)
+        .orElseGet(() -> context.history().getOriginalId(copy));
+  }
+
+  private Optional<FileCopy> findLog(FileStatus copy) {
     return context
         .logs()
         .findCopy(getPath(copy))
-        .filter(log -> log.getOutput().getFileId() == copy.fileId())
-        .map(FileCopy::getOriginalFileId)
-        .orElseGet(() -> context.history().getOriginalId(copy));
+        .filter(log -> log.getOutput().getFileId() == copy.fileId());
   }
 
   private String getPath(FileStatus copy) {
@@ -257,7 +262,10 @@ record RenameSync(EntrySync.Context context, Destination destination, Job job) {
 
   private void renameEntry(FileStatus copy, RemotePath target) throws IOException {
     context.history().checkUnchanged();
-    context.deletions().runRename(target.path(), () -> destination.renameEntry(copy, target));
+    // The takeover refuses a file that an application writes.
+    FileStatus entry =
+        (copy.open() && findLog(copy).isEmpty()) ? destination.recoverFile(copy) : copy;
+    context.deletions().runRename(target.path(), () -> destination.renameEntry(entry, target));
     context.report().recordChange(Change.RENAME, target);
   }
 

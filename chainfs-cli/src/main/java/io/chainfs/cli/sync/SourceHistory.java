@@ -69,10 +69,11 @@ final class SourceHistory {
 
   /**
    * Returns the tag of a copy that has received only bytes of {@code original}, some of them from
-   * an open block. The loss of that block's nodes can discard them.
+   * an open block. The loss of that block's nodes can discard them. The tag of a closed copy ends
+   * with its next append.
    */
   long computeUnsealedTag(Version original, FileStatus copy) {
-    return computeFileTag(original, "unsealed", copy);
+    return computeFileTag(original, copy.open() ? "unsealed" : "unsealed " + copy.length(), copy);
   }
 
   private long computeFileTag(Version original, String extent, FileStatus copy) {
@@ -91,11 +92,12 @@ final class SourceHistory {
     return !copy.directory() && !copy.open() && copy.originTag() == computeFileTag(original, copy);
   }
 
-  /** Returns whether {@code copy} has either tag of {@code original}. */
+  /** Returns whether {@code copy} has any tag of {@code original}. */
   boolean isCopyOf(FileStatus copy, Version original) {
     return !copy.directory()
         && (copy.originTag() == computeFileTag(original, copy)
-            || copy.originTag() == computeUnsealedTag(original, copy));
+            || copy.originTag() == computeFileTag(original, "unsealed", copy)
+            || copy.originTag() == computeFileTag(original, "unsealed " + copy.length(), copy));
   }
 
   /** The origin ID of another history decodes to the ID of no file. */

@@ -404,6 +404,19 @@ class SyncIT extends SyncTestBase {
   }
 
   @Test
+  void neverRenamesTheFileOfAnApplicationInTheDestination() throws IOException {
+    writeFile(source, "log", "first");
+    runSync();
+    source.rename(root + "/log", root + "/log.1");
+    writeFile(source, "log", "second");
+    try (ChainFsOutputStream application = mirror.append(root + "/log")) {
+      flushText(application, " and mirror");
+      assertThat(runner.runCommand(createArguments()).errorOutput()).contains("another writer");
+    }
+    assertThat(readFile(mirror, "log")).isEqualTo("first and mirror");
+  }
+
+  @Test
   void followsOpenLogsAndEveryChangeOfNames() throws IOException {
     writeFile(source, "directory/old", "old");
     ChainFsOutputStream log = source.create(root + "/app.log");
