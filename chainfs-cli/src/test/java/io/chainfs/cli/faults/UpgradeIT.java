@@ -189,6 +189,13 @@ class UpgradeIT {
     for (LocalNode member : members.subList(1, members.size())) {
       MetadataServer.format(member.getSettings());
     }
+    for (LocalNode member : members) {
+      cluster.startNode(member);
+    }
+    // From format 5, the running nodes wait until the move of the fixture's directory is accepted.
+    for (LocalNode node : cluster.getNodes(ServerRole.STORAGE)) {
+      cluster.awaitReady(node);
+    }
     cluster.start();
 
     try (ChainFsClient client = connectClient()) {
