@@ -1,0 +1,1 @@
+# Checks of the fixes for 0.6.0

@@ -1,0 +1,33 @@
+# Open bugs and leads
+
+The README's known issues list what users can meet. This page has the causes of those without a test, and what model testers only suspected.
+
+## Shown, without a test
+
+| Bug | Cause |
+|---|---|
+| A `concat` trashes mirrored bytes early | `RenameSync.removeEntry` finds no original of a source, and deletes its copy while the target's job still waits. It could wait for the job of the same command's `close`. |
+| The lag omits a denied directory, and `tail -F` misses a rotation there | Watches hide those events, and only `LogTreeTracker` asks for `report_permissions`. |
+| `open` on a mount gives `ESTALE` beside replacements | `OPEN` has no signed handle from its `LOOKUP`, so it misses the trashed file, and the kernel retries once. |
+| A rename on a mount that fails with `EDQUOT` ends an idle lease on its destination | The lease is released before the rename. |
+| A mount never evicts directory nodes | `NodeTable` invalidates only files. |
+| Standbys starve on slow flushes, and deferred moves never start | Shown on real processes. Simulated journals of 40 and 80 ms with 200 logs showed neither. |
+| The group stalls behind slow links, with slow syncs, or after electing a member with a backlog | Snapshot chunks share a connection with the probes; a batch has 5 s whatever its size; a term's first entry needs three syncs; `CANDIDATE_ORDER` ignores the applied index. |
+| For a second after a finalization, 0.5.0 still opens a member's directory and changes its log before it exits | The member raises its format only after it has applied the level. |
+| `admin status` omits bytes that only a snapshot has lost | Only `fsck` scans snapshots. |
+| Before the finalization, several fixes are partial | A mount truncates in two mutations, S3 deletes open logs permanently, a connector's deletion is decided just before its commit, and a deletion can revive a revoked handle. |
+
+The stalls that only the record of 0.5.0 admits are unexamined, apart from `WriteLatencyMeterTest`. `TCP_USER_TIMEOUT` is still unset.
+
+## Leads
+
+- A node that another has displaced from its address counts as retired in `RestoreGate`, `SourceSearch` and the rule for copied metadata directories. Since intact nodes may exchange addresses, that needs no operator.
+- Damage in one shard's journal gives up the open replicas of all shards.
+- Once, on saturated cores, a group had no leader for 60 s after a move of a member and a kill of all. Ten repetitions recovered, and the logs were not kept.
+- Once, SIGTERM handed the leadership to a member that had just restarted, and nothing was served for 18 s. Once, a flush took 30 s during rolling kills on overloaded cores.
+- Hung reads on one disk mark the whole node as hung. A lease recovery may wait for replicas on a disk that was replaced without a restart.
+- `fsck DIRECTORY` omits a snapshot's deleted file while its recovery is pending. `quarantine --export` omits nodes that became unreachable before their first comparison.
+- Flink's restore misses a target whose directory is in the trash.
+- A multipart completion recreates a renamed private directory with mode 0755, and a copy out of a private bucket gets no access limit.
+- With TLS, administrators cannot abort other users' uploads.
+- A Python directory follower beyond 100,000 files fails at its next reconnect. A signal handler that joins writer threads may deadlock. A delayed resume can reopen a closed file.
