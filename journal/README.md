@@ -112,6 +112,8 @@ One file for each design decision, and one in [bugs](bugs) for each class of bug
 - [Usage, quotas, trash and audit](usage-and-trash.md)
 - [Watches and the directory follower](watches.md)
 - [The writer's failure model](writer-failure-model.md)
+- [Open bugs and leads](open-bugs.md)
+- [Checks of the fixes for 0.6.0](checks-0.6.0.md)
 
 ## Bugs
 
@@ -125,24 +127,32 @@ One file for each design decision, and one in [bugs](bugs) for each class of bug
 - [Flushes were acknowledged into bare mount points](bugs/bare-mount-points.md)
 - [A rewrite of many files hid a hung disk](bugs/batched-rewrite-hides-hung-disk.md)
 - [A block stayed on three nodes in maintenance](bugs/block-stays-in-maintenance.md)
+- [Any certificate holder could use another user's block token](bugs/block-token-of-another-user.md)
+- [A brief disk hang left an intact open replica invalid](bugs/blocked-disk-invalidates-open-replica.md)
 - [A target with a blocked disk held a lease recovery](bugs/blocked-recovery-target.md)
 - [A call could miss an `Error` on its event loop](bugs/call-misses-loop-error.md)
 - [A canceled asynchronous read kept writing into its buffer](bugs/canceled-read-writes-buffer.md)
 - [A running client never used a renewed certificate](bugs/client-certificate-renewal.md)
+- [A leader's wrong clock expired every file that a sync had written](bugs/clock-jump-trashes-copied-files.md)
 - [A close succeeded on members that died during a commit](bugs/close-after-delayed-commit.md)
 - [A close succeeded after a member had stopped silently](bugs/close-after-silent-member-loss.md)
 - [A closed connection counted as a stopped node after a restore](bugs/closed-connection-opens-restore-fence.md)
 - [A closed standard input uploaded a file of the JVM](bugs/closed-standard-input.md)
+- [File commands hung or failed without need](bugs/commands-hang-or-fail-without-need.md)
 - [Concurrent maintenances left no three hosts for writers](bugs/concurrent-maintenances.md)
+- [Conditions were not checked at the commit, or reported too early](bugs/conditions-not-checked-at-commit.md)
+- [Hadoop's shell destroyed an open log, and exited 0](bugs/connector-deletion-destroys-live-log.md)
 - [The documents contradicted each other](bugs/contradicting-documents.md)
 - [The original of a copied directory passed for its disk](bugs/copied-mount-point.md)
 - [Recovery copies never finished on a slow network](bugs/copies-collapse-on-slow-network.md)
+- [Copies and restores exposed private files](bugs/copies-widen-permissions.md)
 - [`get` and `cp` exited 0 without a rotated file or directory](bugs/copy-skips-rotated-entries.md)
 - [A damaged table on the leader failed calls](bugs/damaged-leader-fails-calls.md)
 - [A damaged member from before a restore erased its directory](bugs/damaged-member-erased-after-restore.md)
 - [One flipped bit in each replica made an open block unrecoverable](bugs/damaged-open-block.md)
 - [A declaration of loss outlived the return of its node](bugs/declaration-outlives-return.md)
 - [`declare-lost ADDRESS` named the replacement of the lost node](bugs/declare-lost-names-replacement.md)
+- [Decommissions in a partition confirmed a deletion whose writer still flushed](bugs/decommission-confirms-unfenced-deletion.md)
 - [A decommission waited for a pipeline that no writer had opened](bugs/decommission-waits-for-unopened-pipeline.md)
 - [A decommissioned node returned as healthy](bugs/decommissioned-node-returns.md)
 - [Defects that remain until an upgrade is finalized](bugs/defects-before-finalization.md)
@@ -153,6 +163,7 @@ One file for each design decision, and one in [bugs](bugs) for each class of bug
 - [Empty replica files displaced an intact copy](bugs/empty-files-displace-intact-copy.md)
 - [Purging an empty quarantine did not end a restore](bugs/empty-purge-keeps-restore.md)
 - [The text of an error was replicated state](bugs/error-text-in-the-digest.md)
+- [Intact nodes that exchanged their addresses never served again](bugs/exchanged-addresses.md)
 - [An export right after a restore missed blocks](bugs/export-before-inventories.md)
 - [Exported blocks were not in the order of their IDs](bugs/export-block-order.md)
 - [An export contained bytes that a seal had discarded](bugs/export-discarded-bytes.md)
@@ -162,11 +173,15 @@ One file for each design decision, and one in [bugs](bugs) for each class of bug
 - [Writers with fan-out kept a slow node](bugs/fan-out-slow-node.md)
 - [A fenced writer created deleted replicas again](bugs/fenced-writer-creates-orphans.md)
 - [Each `FileContext` had a client of its own](bugs/file-context-clients.md)
+- [File IDs opened the files of an unlistable directory](bugs/file-ids-bypass-unlistable-directory.md)
 - [Canceling a Flink job while writes stalled failed its TaskManager](bugs/flink-disposal-blocks.md)
 - [A paused Flink restore truncated checkpointed records](bugs/flink-late-restore.md)
 - [A failed Flink read consumed bytes](bugs/flink-read-skips-bytes.md)
+- [A Flink restore accepted a deleted pending file](bugs/flink-restore-accepts-deleted-file.md)
 - [A flush waited for ever for a terminated event loop](bugs/flush-outlives-its-loop.md)
 - [Flushes after a restore were acknowledged and lost](bugs/flushes-after-restore.md)
+- [The directory follower skipped flushed bytes without a report](bugs/follower-skips-bytes.md)
+- [A directory follower stalled its healthy logs, and its JVM's writers](bugs/follower-stalls.md)
 - [Metadata on an old disk kept running and issued IDs again](bugs/forked-metadata-history.md)
 - [A member on an old directory retired the current directories of the others](bugs/forked-peer-retires-current-members.md)
 - [fsck printed "0 corrupt" without reading](bugs/fsck-reads-no-content.md)
@@ -179,6 +194,7 @@ One file for each design decision, and one in [bugs](bugs) for each class of bug
 - [A client of the gateway could not learn the result of its request](bugs/gateway-misleading-responses.md)
 - [The gateway reported a negative quota](bugs/gateway-quota-overflow.md)
 - [The gateway reported a replaced or renamed file as absent](bugs/gateway-replaced-file.md)
+- [Gateways' clients got old content or a false success](bugs/gateway-serves-old-content.md)
 - [`replace-member` removed nothing, and group commands were not relayed](bugs/group-commands.md)
 - [A Hadoop stream's `close` succeeded without its bytes](bugs/hadoop-close-hides-failure.md)
 - [The Hadoop connector mishandled three ordinary inputs](bugs/hadoop-ordinary-input.md)
@@ -186,6 +202,7 @@ One file for each design decision, and one in [bugs](bugs) for each class of bug
 - [Hadoop's output streams threw the Java client's exceptions](bugs/hadoop-write-errors.md)
 - [Healthy members were replaced](bugs/healthy-members-replaced.md)
 - [An unused declaration in a mount point covers a later start](bugs/hidden-declaration.md)
+- [A hung disk confirmed a close from memory](bugs/hung-disk-confirms-close.md)
 - [A node with a hung disk counted as a holder for ever](bugs/hung-disk-counts-as-holder.md)
 - [One hung data disk kept its node from registering](bugs/hung-marker-blocks-registration.md)
 - [A read of a hung replica outlasted `client.read.timeout`](bugs/hung-read-outlasts-timeout.md)
@@ -195,6 +212,7 @@ One file for each design decision, and one in [bugs](bugs) for each class of bug
 - [An idle stream timed out on a healthy cluster](bugs/idle-stream-timeout.md)
 - [An interrupt was ignored behind another thread's call](bugs/interrupt-behind-stream-lock.md)
 - [Ctrl-C on a pipeline replaced a file with its truncated input](bugs/interrupted-pipe-replaces-file.md)
+- [Damage in a journal was found late, and cost everything after it](bugs/journal-damage-found-late.md)
 - [Journal files took the inodes that a start needs](bugs/journal-takes-reserved-inodes.md)
 - [Keepalives hid a slow link](bugs/keepalive-hides-slow-link.md)
 - [A complete staged file could not be published](bugs/late-allocation.md)
@@ -213,26 +231,43 @@ One file for each design decision, and one in [bugs](bugs) for each class of bug
 - [An uninstalled locale made different names one file](bugs/locale-merges-names.md)
 - [DistCp of a growing log exited 0 without a copy](bugs/locations-beyond-status.md)
 - [A lookup by file ID revealed names in unlistable directories](bugs/lookup-by-id-reveals-names.md)
+- [A node with little traffic underestimated its loop delay](bugs/loop-delay-underestimated.md)
 - [A node without its journal accepted the marker in a mount point](bugs/lost-journal-accepts-mount-point.md)
 - [A low repair rate ended repair](bugs/low-repair-rate-never-finishes.md)
+- [`maintenance --wait` approved nodes that only the members could not reach](bugs/maintenance-approves-partitioned-node.md)
 - [A passing disk error made members discard their IDs](bugs/member-discards-id.md)
 - [A running member never learned of its removal](bugs/member-misses-its-removal.md)
 - [A change of members left the group without a leader](bugs/membership-change-ends-group.md)
+- [The mirror's lag was no upper bound](bugs/mirror-lag-understated.md)
+- [A mirror lost or kept the wrong copy, and `sync` exited 0](bugs/mirror-loses-renamed-copies.md)
 - [Two concurrent `mkdir` commands both succeeded](bugs/mkdir-succeeds-twice.md)
+- [A mount confirmed bytes that it had not stored](bugs/mount-confirms-unstored-bytes.md)
+- [A deletion on a mount destroyed what a log had flushed after its copy](bugs/mount-deletion-loses-log.md)
+- [A mount failed valid calls, or stopped](bugs/mount-fails-valid-calls.md)
+- [A mount gave a false end of file, or old pages](bugs/mount-kernel-length-and-pages.md)
+- [A mount's times and error numbers misled programs](bugs/mount-times-and-errors.md)
+- [A mount truncated without holding the lease](bugs/mount-truncates-without-lease.md)
 - [Running nodes and gateways lost the metadata service after `replace-member`](bugs/moved-members-are-missed.md)
+- [A new directory was formatted in its bare mount point](bugs/new-directory-in-bare-mount-point.md)
 - [A new directory was refused while another was given up](bugs/new-directory-refused-beside-removed-volume.md)
 - [A majority with a slow disk elected no leader](bugs/no-election-with-a-slow-voter.md)
 - [A node that could not serve stayed healthy](bugs/node-that-cannot-serve-stays-healthy.md)
 - [Members on old directories spoiled a restore](bugs/old-member-after-restore.md)
 - [A node of 0.3.0 confirmed replicas without reading them](bugs/old-node-confirms-without-reading.md)
 - [A server of an older release became a voter](bugs/old-release-becomes-voter.md)
+- [A node of 0.4.0 erased the journal of a finalized cluster](bugs/old-release-erases-journal.md)
 - [One full or hung data disk stopped writers on three nodes](bugs/one-data-disk-stops-writers.md)
+- [One stale node confirmed a majority on disk snapshots](bugs/one-stale-node-confirms-old-metadata.md)
 - [A batch job's open blocks used up the logs' reserve](bugs/open-blocks-use-reserve.md)
+- [Reports that misled an operator](bugs/operator-reports.md)
 - [Paused readers stalled a rebuild](bugs/paused-readers-stall-rebuild.md)
 - [Placement decayed while fsck stayed clean](bugs/placement-decays.md)
 - [Tasks on the common pool tore each other's records](bugs/pool-worker-reenters-stream.md)
 - [`--set chainfs.KEY` lost to the file's `KEY`](bugs/prefixed-override.md)
 - [Before finalization, an empty purge did not end a restore](bugs/purge-before-finalization.md)
+- [The Python package ignored `crl.pem`](bugs/python-ignores-revocations.md)
+- [Python's writer failed or deadlocked in ordinary situations](bugs/python-writer-fails-or-deadlocks.md)
+- [The safety checks ignored replicas that exist only in the quarantine](bugs/quarantine-is-not-protected.md)
 - [Two reported quota races need no change](bugs/quota-races.md)
 - [Tests failed now and then](bugs/races-in-group-tests.md)
 - [Damage to the last acknowledged entries passed for a torn tail](bugs/raft-log-tail.md)
@@ -255,11 +290,17 @@ One file for each design decision, and one in [bugs](bugs) for each class of bug
 - [A repeated loss check kept a lease recovery pending](bugs/repeated-loss-check-blocks-recovery.md)
 - [A path that was replaced atomically was reported as absent](bugs/replaced-path-is-absent.md)
 - [A node that was replaced before finalization returned from its mount points](bugs/replacement-before-finalization.md)
+- [Operators' reports misjudged what is safe to delete or erase](bugs/reports-misjudge-what-is-safe.md)
+- [`find`, `ls -R`, `du` and `put` skipped renamed entries](bugs/reports-skip-renamed-entries.md)
 - [A client without TLS was not always told why it was refused](bugs/reset-hides-tls-hint.md)
 - [A short restart after a maintenance made the node dead](bugs/restart-after-maintenance.md)
+- [A restore called a deposed leader's directory current](bugs/restore-calls-deposed-leader-current.md)
 - [A restored group deleted replicas that the other history needed](bugs/restore-deletes-replicas.md)
 - [A restore took its identifiers from the wall clock alone](bugs/restore-floor.md)
 - [A restore lost bytes that were older than its backup](bugs/restore-loses-older-bytes.md)
+- [A restore noticed no omitted node, and named no shortened log](bugs/restore-omits-nodes-and-logs.md)
+- [After a restore, a disk that had been accepted before was refused](bugs/restore-refuses-accepted-disk.md)
+- [A restore revived deleted access keys and replaced parts](bugs/restore-revives-keys-and-uploads.md)
 - [Bytes of a fenced writer appeared after a restore](bugs/restore-shows-fenced-bytes.md)
 - [A restored copy of a running group commanded that group's nodes](bugs/restored-copy-commands-nodes.md)
 - [A decommission in the backup ended the wait for a silent node](bugs/restored-decommission.md)
@@ -267,6 +308,11 @@ One file for each design decision, and one in [bugs](bugs) for each class of bug
 - [Retention deleted a file that was seconds old](bugs/retention-clock.md)
 - [A clock jump expired a file whose modification time had been renewed](bugs/retention-renewed-time.md)
 - [Nodes that were reported as safe to stop were not](bugs/retired-nodes-are-not-safe-to-stop.md)
+- [Two clients both deleted one version](bugs/s3-conditional-delete-of-absent-key.md)
+- [S3 permanently deleted live logs](bugs/s3-deletes-live-log.md)
+- [S3 and WebHDFS made private content readable](bugs/s3-exposes-private-content.md)
+- [Valid S3 requests failed, and space was not freed](bugs/s3-refuses-valid-requests.md)
+- [A virtual-hosted request overwrote an object of another bucket](bugs/s3-virtual-host.md)
 - [The scrubber never returned to old replicas](bugs/scrubber-pass-never-ends.md)
 - [The scrubber verified the page cache](bugs/scrubber-reads-page-cache.md)
 - [A second CA's list made revoked certificates valid again](bugs/second-ca-drops-revocations.md)
@@ -278,21 +324,29 @@ One file for each design decision, and one in [bugs](bugs) for each class of bug
 - [A rebuild kept a slow target](bugs/slow-rebuild-target.md)
 - [A slow source delayed repair](bugs/slow-repair-source.md)
 - [Small logs after large ones exhausted direct memory](bugs/small-logs-exhaust-memory.md)
+- [Smaller wrong reports from the record](bugs/smaller-wrong-reports.md)
 - [The snapshot scrubber verified the page cache](bugs/snapshot-scrubber-reads-page-cache.md)
 - [A member whose disk filled during a snapshot transfer stayed ready](bugs/snapshot-transfer-disk-error.md)
 - [A live client lost a staged file after closing its stream](bugs/staged-file-expires.md)
 - [An interrupted upload left its parent directories](bugs/staged-file-leaves-directories.md)
 - [A returned data directory made its node delete sealed replicas](bugs/stale-file-deletes-sealed-replica.md)
+- [A quota credit existed only in memory, so restarted members discarded confirmed writes](bugs/stale-quota-credit.md)
 - [A quota with room ended a log](bugs/stale-quota-error.md)
+- [One stale replica decided a restored log's length](bugs/stale-replica-decides-restored-length.md)
+- [An older or absent crl.pem made a revoked certificate valid again](bugs/stale-revocation-list.md)
 - [A stalled `chainfs append` ignored SIGTERM](bugs/stalled-append-ignores-sigterm.md)
 - [A leader with a hung disk or audit log kept leading](bugs/stalled-leader.md)
 - [Stalled readers held a shard's read memory without a limit](bugs/stalled-readers-hold-read-memory.md)
 - [Stalled uploads blocked the gateway and outlived their clients](bugs/stalled-uploads.md)
 - [The status was Healthy while every node refused new replicas](bugs/status-ignores-open-replica-limit.md)
 - [A recursive delete removed another user's protected files](bugs/subtree-check-skips-entries.md)
+- [A gateway's restart reported a live log as complete](bugs/suspended-log-reported-complete.md)
+- [`tail -F` stayed on the wrong file, or on none](bugs/tail-leaves-its-path.md)
 - [A throttled repair of many blocks stalled](bugs/throttled-repair-backlog.md)
 - [A member on an old disk decided a length after 10 s](bugs/timeout-decides-length.md)
+- [`trash restore` returned an outdated version, or skipped one](bugs/trash-restore-returns-outdated-version.md)
 - [`cp` and `chmod -R` skipped most of a renamed tree and exited 0](bugs/tree-walk-skips-renamed-directory.md)
+- [A former leader forgot a membership change, and a later partition had two leaders](bugs/truncation-forgets-configuration.md)
 - [Two slow data disks refused each other's writer](bugs/two-slow-data-disks.md)
 - [Denials over HTTP were not audited](bugs/unaudited-denials.md)
 - [A reader reported "every replica is corrupt" while two were only unavailable](bugs/unavailable-replicas-taken-for-corrupt.md)
