@@ -151,6 +151,7 @@ class AdminCommandsIT {
     assertThat(runner.expectSuccess("cat", "/saved")).isEqualTo("x");
     // The quarantined later file would make the decommission of another test wait.
     await()
+        .atMost(Duration.ofMinutes(2))
         .until(
             () ->
                 runner.runCommand("admin", "quarantine", "--purge", "--confirm", "1000").exitCode()
