@@ -8,6 +8,7 @@ The README's known issues list what users can meet. This page has the causes of 
 |---|---|
 | A `concat` trashes mirrored bytes early | `RenameSync.removeEntry` finds no original of a source, and deletes its copy while the target's job still waits. It could wait for the job of the same command's `close`. |
 | The lag omits a denied directory, and `tail -F` misses a rotation there | Watches hide those events, and only `LogTreeTracker` asks for `report_permissions`. |
+| Members without the current `crl.pem` accept a revoked certificate after a restore, or without a quorum | A backup lacks later revocations, although the nodes know them, and a member applies its log's tail only under a leader. The restore's survey could collect them. |
 | `open` on a mount gives `ESTALE` beside replacements | `OPEN` has no signed handle from its `LOOKUP`, so it misses the trashed file, and the kernel retries once. |
 | A rename on a mount that fails with `EDQUOT` ends an idle lease on its destination | The lease is released before the rename. |
 | A mount never evicts directory nodes | `NodeTable` invalidates only files. |
@@ -27,6 +28,7 @@ The stalls that only the record of 0.5.0 admits are unexamined, apart from `Writ
 - Once, SIGTERM handed the leadership to a member that had just restarted, and nothing was served for 18 s. Once, a flush took 30 s during rolling kills on overloaded cores.
 - Hung reads on one disk mark the whole node as hung. A lease recovery may wait for replicas on a disk that was replaced without a restart.
 - `fsck DIRECTORY` omits a snapshot's deleted file while its recovery is pending. `quarantine --export` omits nodes that became unreachable before their first comparison.
+- The restore of an old backup sets the slewed clock back, which delays the expiry of all later files with explicit times. A primary whose clock is behind may make a mirror omit new files. A single sync may leave a read-only directory's mode widened.
 - Flink's restore misses a target whose directory is in the trash.
 - A multipart completion recreates a renamed private directory with mode 0755, and a copy out of a private bucket gets no access limit.
 - With TLS, administrators cannot abort other users' uploads.
