@@ -27,6 +27,7 @@ public final class DiskOperator {
   private boolean watching;
   private boolean acceptsDataLoss;
   private boolean acceptsQuarantineLoss;
+  private String refusalBeforePurge = "";
 
   DiskOperator(Simulation simulation, StorageHost host, List<String> memberAddresses) {
     this.simulation = simulation;
@@ -91,8 +92,8 @@ public final class DiskOperator {
 
   /**
    * From now on, a refusal for a quarantined replica leads to a purge. The operator overrides it
-   * only for a replica that is longer than its block or belongs to a restore, which no purge may
-   * free.
+   * only for a replica that no purge frees: one that is longer than its block, belongs to a
+   * restore, or has outlasted a completed purge.
    */
   public void allowQuarantineLoss() {
     acceptsQuarantineLoss = true;
@@ -109,7 +110,9 @@ public final class DiskOperator {
     if (!acceptsQuarantineLoss || !message.contains("quarantined replicaId")) {
       return CompletableFuture.failedFuture(error);
     }
-    return message.contains("longer than its block") || message.contains("the restore or its undo")
+    return message.contains("longer than its block")
+            || message.contains("the restore or its undo")
+            || message.equals(refusalBeforePurge)
         ? acceptChange(node, /* acceptDataLoss= */ true)
         : getChannel()
             .call(
@@ -117,7 +120,8 @@ public final class DiskOperator {
                 PurgeQuarantineRequest.newBuilder()
                     .setConfirmedReplicaCount(Long.MAX_VALUE)
                     .build(),
-                CALL_TIMEOUT);
+                CALL_TIMEOUT)
+            .thenRun(() -> refusalBeforePurge = message);
   }
 
   private boolean mayBeWaiting() {

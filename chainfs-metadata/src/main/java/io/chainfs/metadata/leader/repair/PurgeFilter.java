@@ -19,16 +19,21 @@ import org.jspecify.annotations.Nullable;
 public record PurgeFilter(ReplicaView view, NodeSet<?> nodes, NodeClient nodeClient) {
   /** Selects the blocks that do not exist, and the sealed ones that three hosts read whole now. */
   public CompletableFuture<Set<Long>> selectBlockIds(List<Long> blockIds) {
-    ReplicaQuery query = new ReplicaQuery(nodes, nodeClient, Limits.MAX_BLOCK_BYTES);
-    blockIds.stream()
-        .map(this::findBlock)
-        .filter(Objects::nonNull)
-        .filter(block -> block.getSealed() && !block.hasRepairPriority())
-        .forEach(
-            block ->
-                BlockAssessment.assessBlock(nodes, block)
-                    .listReachable()
-                    .forEach(holder -> query.addReplica(block, holder.replica())));
+    List<BlockRecord> blocks =
+        blockIds.stream()
+            .map(this::findBlock)
+            .filter(Objects::nonNull)
+            .filter(block -> block.getSealed() && !block.hasRepairPriority())
+            .toList();
+    // This covers every block, and determines how long a lost response delays the next expiry.
+    long totalLength = blocks.stream().mapToLong(BlockRecord::getLength).sum();
+    ReplicaQuery query =
+        new ReplicaQuery(nodes, nodeClient, Math.min(totalLength, Limits.MAX_BLOCK_BYTES));
+    for (BlockRecord block : blocks) {
+      BlockAssessment.assessBlock(nodes, block)
+          .listReachable()
+          .forEach(holder -> query.addReplica(block, holder.replica()));
+    }
     return query
         .queryNodes()
         .thenApply(
