@@ -101,7 +101,7 @@ public final class DiskOperator {
 
   private CompletableFuture<Void> acceptUnlessNeeded(NodeInfo node) {
     return acceptChange(node, acceptsDataLoss)
-        .thenRun(() -> {})
+        .thenRun(() -> refusalBeforePurge = "")
         .exceptionallyCompose(error -> handleRefusal(node, error).thenRun(() -> {}));
   }
 
@@ -113,7 +113,7 @@ public final class DiskOperator {
     return message.contains("longer than its block")
             || message.contains("the restore or its undo")
             || message.equals(refusalBeforePurge)
-        ? acceptChange(node, /* acceptDataLoss= */ true)
+        ? acceptChange(node, /* acceptDataLoss= */ true).thenRun(() -> refusalBeforePurge = "")
         : getChannel()
             .call(
                 AdminMethods.PURGE_QUARANTINE,
@@ -121,7 +121,7 @@ public final class DiskOperator {
                     .setConfirmedReplicaCount(Long.MAX_VALUE)
                     .build(),
                 CALL_TIMEOUT)
-            .thenRun(() -> refusalBeforePurge = message);
+            .thenAccept(purge -> refusalBeforePurge = purge.getHasMore() ? "" : message);
   }
 
   private boolean mayBeWaiting() {

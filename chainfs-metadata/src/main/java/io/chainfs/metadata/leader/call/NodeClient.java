@@ -150,12 +150,17 @@ public final class NodeClient implements NodeListener<NodeView> {
 
   public CompletableFuture<ListReplicasResponse> listReplicas(
       NodeView node, ListReplicasRequest.Builder request) {
+    return listReplicas(node, request, request.getVerifiedSuffixBytes());
+  }
+
+  /** The timeout allows the node to read {@code readBytes}. */
+  public CompletableFuture<ListReplicasResponse> listReplicas(
+      NodeView node, ListReplicasRequest.Builder request, long readBytes) {
     return callNode(
         node,
         StorageMethods.LIST_REPLICAS,
         request.setAuthority(createAuthority(node)).build(),
-        COMMAND_TIMEOUT.plusSeconds(
-            request.getVerifiedSuffixBytes() / MIN_VERIFIED_BYTES_PER_SECOND));
+        COMMAND_TIMEOUT.plusSeconds(readBytes / MIN_VERIFIED_BYTES_PER_SECOND));
   }
 
   public CompletableFuture<SurveyNodeResponse> surveyNode(

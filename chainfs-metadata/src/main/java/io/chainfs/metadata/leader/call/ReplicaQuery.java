@@ -51,7 +51,7 @@ public final class ReplicaQuery {
     this(nodes, lister, 0);
   }
 
-  private ReplicaQuery(NodeSet<?> nodes, Lister lister, long verifiedSuffixBytes) {
+  public ReplicaQuery(NodeSet<?> nodes, Lister lister, long verifiedSuffixBytes) {
     this.verifiedSuffixBytes = verifiedSuffixBytes;
     this.nodes = nodes;
     this.lister = lister;

@@ -25,10 +25,14 @@ public record PurgeFilter(ReplicaView view, NodeSet<?> nodes, NodeClient nodeCli
             .filter(Objects::nonNull)
             .filter(block -> block.getSealed() && !block.hasRepairPriority())
             .toList();
-    // This covers every block, and determines how long a lost response delays the next expiry.
-    long totalLength = blocks.stream().mapToLong(BlockRecord::getLength).sum();
+    // The total determines how long a lost response delays the next expiry.
+    long readBytes =
+        Math.min(blocks.stream().mapToLong(BlockRecord::getLength).sum(), Limits.MAX_BLOCK_BYTES);
     ReplicaQuery query =
-        new ReplicaQuery(nodes, nodeClient, Math.min(totalLength, Limits.MAX_BLOCK_BYTES));
+        new ReplicaQuery(
+            nodes,
+            (node, request) -> nodeClient.listReplicas(node, request, readBytes),
+            Limits.MAX_BLOCK_BYTES);
     for (BlockRecord block : blocks) {
       BlockAssessment.assessBlock(nodes, block)
           .listReachable()
