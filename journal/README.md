@@ -233,6 +233,7 @@ One file for each design decision, and one in [bugs](bugs) for each class of bug
 - [A lookup by file ID revealed names in unlistable directories](bugs/lookup-by-id-reveals-names.md)
 - [A node with little traffic underestimated its loop delay](bugs/loop-delay-underestimated.md)
 - [A node without its journal accepted the marker in a mount point](bugs/lost-journal-accepts-mount-point.md)
+- [One lost response stopped the quarantine's expiry for many minutes](bugs/lost-response-stops-quarantine-expiry.md)
 - [A low repair rate ended repair](bugs/low-repair-rate-never-finishes.md)
 - [`maintenance --wait` approved nodes that only the members could not reach](bugs/maintenance-approves-partitioned-node.md)
 - [A passing disk error made members discard their IDs](bugs/member-discards-id.md)

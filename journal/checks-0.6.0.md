@@ -1,1 +1,39 @@
 # Checks of the fixes for 0.6.0
+
+All runs shared a 32-core host at a load average of 30 to 160, so none is a measurement of speed. No fix's cost was timed, apart from one inconclusive attempt on the mount.
+
+## Model testers
+
+| Part | Code | Finds |
+|---|---|---|
+| Core, with recorded histories: 352 faults and 437,000 flushes. The checker found 24 of 24 planted violations. | 8ce9f3bd | 2, and no lost or wrong byte |
+| Clients and connectors | 8ce9f3bd | 12 |
+| Operators' tools | 8ce9f3bd | 11 |
+| The fixes of Raft and the commands | d0728bf0 | 6 |
+| The fixes of the mount and the gateway | aa8098af | 9 |
+| The fixes of storage, restores and the quota credit | 29029f1f | 2 |
+| The fixes of the mirror and of TLS | bce8bce1 | 6 |
+
+The first three worked for about 48 minutes, and the others for 23 to 30. [Open bugs](open-bugs.md) and the README have the finds that remain.
+
+No tester has tried the fixes of the last four rows' finds, the directory follower's fixes, the slewed clock, another user's token, the revalidation after a disk's hang,
+`maintenance --wait`, the operators' reports or the change of `LoopDelayMeter`. The new tests of storage and restores, and many of Python and sync, were not seen to fail without their fixes.
+
+## Changed tests
+
+The testers rejected several changes as looser. `OverloadSilenceScenarioTest` has its pauses back, because the fault was in `LoopDelayMeter`. `RecordedLogReplayTest`, `WatchedTree`, `Liveness` and `DiskOperator` were tightened.
+
+- `Liveness` trusts the product's `isKeptUntilPurge`, so it would not notice a replica that is kept without need.
+- `MetadataServiceTest` accepts tokens with and without a user. Only `AuthorizationIT` checks the binding.
+- A tester found four of the mount's tests and one case of `ObjectTest` looser. Nobody has checked them again.
+
+## Runs
+
+| Check | Code | Result |
+|---|---|---|
+| `demo` | 40d729cd | Every byte verified |
+| `bench wal` with 2,000 writers beside two streams, a kill and a freeze | 40d729cd | 7.9 GB verified, and no error. The longest stall was 16 s. |
+| Scripts of earlier releases' fixed bugs | 40d729cd | The first 57 of 123 hold. The others did not run. |
+| Scripts of the losses and leaks | 40d729cd | 36 hold, and the run ended early. `syncfs` still shows its bug. Hadoop's overwrite needs its [adapted script](programs/hadoop-shell-overwrite.patch). |
+| The other scripts of losses, leaks and wrong answers | Each after its own fix | They hold, [two of them adapted](programs/upgrade-and-restore-scripts.patch). Only one race ran five times. |
+| 2,000 simulator seeds | 40d729cd | Two [failed](bugs/lost-response-stops-quarantine-expiry.md). All pass after that fix. |
