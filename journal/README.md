@@ -26,6 +26,7 @@ One file for each design decision, and one in [bugs](bugs) for each class of bug
 - [Elections without the election thread of Ratis](elections.md)
 - [Extents, truncate and concat](extents.md)
 - [Stalls after a failure](failure-stalls.md)
+- [One allocation per device](device-allocation.md)
 - [One fair queue per device](fair-queue.md)
 - [Sending a log's packets to all three members](fan-out.md)
 - [Fault test](fault-test.md)
@@ -320,6 +321,7 @@ One file for each design decision, and one in [bugs](bugs) for each class of bug
 - [A metadata restart failed a client's second stream](bugs/second-stream-in-metadata-outage.md)
 - [Lowering `lease.timeout` ended the logs of live writers](bugs/shorter-lease-timeout.md)
 - [A signal to `get` left partial and world-readable files](bugs/signaled-download.md)
+- [Background work starved beside a few logs](bugs/background-starvation.md)
 - [A slow disk served no concurrent reads](bugs/slow-disk-serves-no-reads.md)
 - [A slow source held a lease recovery](bugs/slow-lease-recovery-source.md)
 - [A rebuild kept a slow target](bugs/slow-rebuild-target.md)

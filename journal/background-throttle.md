@@ -227,7 +227,7 @@ They were measured only together.
 
 ### Tests that changed with it
 
-The author of the change edited these, and no one else has checked them as twins.
+The author of the change edited these, and no one else has checked them as twins. [The allocation per device](device-allocation.md) restored the bound of 100 ms, and both loosened tests have their old limits again.
 
 | Test | Edit | Reason |
 |---|---|---|

@@ -18,7 +18,7 @@ The README's known issues list what users can meet. This page has the causes of 
 | `admin status` omits bytes that only a snapshot has lost | Only `fsck` scans snapshots. |
 | Before the finalization, several fixes are partial | A mount truncates in two mutations, S3 deletes open logs permanently, a connector's deletion is decided just before its commit, and a deletion can revive a revoked handle. |
 
-The stalls that only the record of 0.5.0 admits are unexamined, apart from `WriteLatencyMeterTest`. `TCP_USER_TIMEOUT` is still unset.
+The stalls that only the record of 0.5.0 admits are unexamined, apart from [an idle directory that stayed slow](bugs/background-starvation.md). `TCP_USER_TIMEOUT` is still unset.
 
 ## Leads
 

@@ -5,12 +5,14 @@ import io.chainfs.protocol.message.Stall;
 import io.chainfs.storage.stall.StallHistory;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
+import java.util.function.LongConsumer;
 import org.HdrHistogram.Histogram;
 
 /** Counts a shard's packets and flush latencies, for heartbeats and metrics. */
 public final class TrafficStatistics {
   private final Histogram flushLatencyMicros = new Histogram(2);
   private final StallHistory stalls;
+  private final LongConsumer flushListener;
   private final Counter packets;
   private final Counter flushes;
   private final Counter receivedBytes;
@@ -19,7 +21,9 @@ public final class TrafficStatistics {
   private long packetCount;
   private long byteCount;
 
-  public TrafficStatistics(MeterRegistry meters, StallHistory stalls) {
+  /** {@code flushListener} receives each sampled latency in nanoseconds. */
+  public TrafficStatistics(MeterRegistry meters, StallHistory stalls, LongConsumer flushListener) {
+    this.flushListener = flushListener;
     this.stalls = stalls;
     flushes = meters.counter("chainfs.storage.flushes");
     packets = meters.counter("chainfs.storage.packets");
@@ -42,6 +46,7 @@ public final class TrafficStatistics {
 
   void recordFlushLatency(long nanos) {
     flushLatencyMicros.recordValue(nanos / 1000);
+    flushListener.accept(nanos);
   }
 
   /** Sets the traffic fields and starts a new interval. */

@@ -78,8 +78,12 @@ public final class CopyService {
         request.getSourceStamp() == 0 ? request.getStamp() : request.getSourceStamp();
     var task =
         new ReplicaCopy.Task(replica, request.getSourcesList(), sourceStamp, request.getLength());
-    ReplicaCopy copy =
-        request.getRepair() ? copier.copyForRepair(task) : copier.copyForRecovery(task);
+    ReplicaCopy copy;
+    if (request.getRepair()) {
+      copy = request.getUrgent() ? copier.copyForUrgentRepair(task) : copier.copyForRepair(task);
+    } else {
+      copy = copier.copyForRecovery(task);
+    }
     replicas.activate(replica).setAppender(copy);
     RunningCopy running = new RunningCopy(request, replica, copy, new ArrayList<>());
     copiesByReplicaId.put(request.getReplicaId(), running);

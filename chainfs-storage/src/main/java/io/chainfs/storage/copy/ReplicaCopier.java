@@ -1,7 +1,9 @@
 package io.chainfs.storage.copy;
 
+import io.chainfs.protocol.message.CopyPurpose;
 import io.chainfs.protocol.message.Pipeline;
 import io.chainfs.storage.replica.Replica;
+import io.chainfs.storage.volume.WorkClass;
 import io.chainfs.transport.EventLoop;
 import io.chainfs.transport.Network;
 import io.chainfs.transport.rpc.RpcClient;
@@ -19,8 +21,11 @@ import java.util.Queue;
 public final class ReplicaCopier {
   private static final ReplicaCopy.Policy RECOVERY_POLICY =
       new ReplicaCopy.Policy(
-          Duration.ofSeconds(1), byteCount -> 0, /* urgent= */ true, /* logged= */ false);
+          CopyPurpose.COPY_RECOVERY, Duration.ofSeconds(1), byteCount -> 0, /* logged= */ false);
   private static final Duration REPAIR_READ_TIMEOUT = Duration.ofSeconds(3);
+
+  /** Precedes all other ranks. One such copy runs even if others hold the whole budget. */
+  private static final long URGENT_RANK = -1;
 
   private final EventLoop loop;
   private final CopySources sources;
@@ -60,20 +65,33 @@ public final class ReplicaCopier {
   }
 
   public ReplicaCopy copyForRepair(ReplicaCopy.Task task) {
-    return startPacedCopy(task, repairQueue, /* logged= */ false);
+    task.replica().setUnloggedClass(WorkClass.REPAIR);
+    return startPacedCopy(task, repairQueue, CopyPurpose.COPY_REPAIR, /* logged= */ false);
   }
 
-  /** Shares the rate of repair, but does not wait behind its copies of whole blocks. */
+  /** For a block with one readable replica. It waits for no other kind of copy. */
+  public ReplicaCopy copyForUrgentRepair(ReplicaCopy.Task task) {
+    task.replica().setUnloggedClass(WorkClass.URGENT_REPAIR);
+    return startPacedCopy(task, repairQueue, CopyPurpose.COPY_URGENT_REPAIR, /* logged= */ false);
+  }
+
+  /** Is limited to the rate of repair, but does not wait for ordinary repairs. */
   public ReplicaCopy copyForStandby(ReplicaCopy.Task task, boolean logged) {
-    return startPacedCopy(task, standbyQueue, logged);
+    task.replica().setUnloggedClass(WorkClass.STANDBY);
+    return startPacedCopy(task, standbyQueue, CopyPurpose.COPY_STANDBY, logged);
   }
 
-  private ReplicaCopy startPacedCopy(ReplicaCopy.Task task, CopyQueue queue, boolean logged) {
-    task.replica().markAsRepair();
+  private ReplicaCopy startPacedCopy(
+      ReplicaCopy.Task task, CopyQueue queue, CopyPurpose purpose, boolean logged) {
     var policy =
         new ReplicaCopy.Policy(
-            REPAIR_READ_TIMEOUT, repairPacer::reserveBandwidth, /* urgent= */ false, logged);
-    return queue.add(new ReplicaCopy(loop, sources, task, policy), /* rank= */ 0);
+            purpose,
+            REPAIR_READ_TIMEOUT,
+            byteCount -> repairPacer.reserveBandwidth(purpose, byteCount),
+            logged);
+    return queue.add(
+        new ReplicaCopy(loop, sources, task, policy),
+        purpose == CopyPurpose.COPY_URGENT_REPAIR ? URGENT_RANK : 0);
   }
 
   private record WaitingCopy(long rank, long sequence, ReplicaCopy copy) {}
@@ -86,6 +104,7 @@ public final class ReplicaCopier {
     private final Counter copiedBytes;
     private long availableBytes;
     private long addedCount;
+    private int runningUrgentCount;
 
     CopyQueue(long bufferBytes, Counter copiedBytes) {
       this.availableBytes = bufferBytes;
@@ -104,7 +123,12 @@ public final class ReplicaCopier {
     }
 
     private void startCopies() {
-      while (availableBytes > 0 && !waitingCopies.isEmpty()) {
+      while (!waitingCopies.isEmpty()) {
+        int urgentCount = waitingCopies.element().rank() == URGENT_RANK ? 1 : 0;
+        if (availableBytes <= 0 && urgentCount <= runningUrgentCount) {
+          return;
+        }
+        runningUrgentCount += urgentCount;
         ReplicaCopy copy = waitingCopies.remove().copy();
         long totalBytes = copy.getRemainingBytes();
         long reservedBytes = Math.min(totalBytes, copy.getWindowBytes());
@@ -114,6 +138,7 @@ public final class ReplicaCopier {
                 (result, error) -> {
                   copiedBytes.increment((double) (totalBytes - copy.getRemainingBytes()));
                   availableBytes += reservedBytes;
+                  runningUrgentCount -= urgentCount;
                   loop.execute(this::startCopies);
                 });
         copy.start();

@@ -2,6 +2,7 @@ package io.chainfs.storage.copy;
 
 import io.chainfs.protocol.ChainFsException;
 import io.chainfs.protocol.Checksums;
+import io.chainfs.protocol.message.CopyPurpose;
 import io.chainfs.protocol.message.ErrorCode;
 import io.chainfs.protocol.message.ReadReplicaRequest;
 import io.chainfs.protocol.message.ReplicaLocation;
@@ -42,12 +43,19 @@ public final class ReplicaCopy implements ActiveReplica.Appender {
    * How fast to copy.
    *
    * @param reserveBandwidth returns the nanoseconds to wait before reading a number of bytes
-   * @param urgent whether the copy takes precedence over the flushes of other writers
    * @param logged whether even a long copy goes to the journal, and not to the replica's file. It
    *     then prefers the first source for every range.
    */
   record Policy(
-      Duration readTimeout, IntToLongFunction reserveBandwidth, boolean urgent, boolean logged) {}
+      CopyPurpose purpose,
+      Duration readTimeout,
+      IntToLongFunction reserveBandwidth,
+      boolean logged) {
+    /** Returns whether the copy takes precedence over the flushes of other writers. */
+    boolean urgent() {
+      return purpose == CopyPurpose.COPY_RECOVERY;
+    }
+  }
 
   private record Range(long offset, int length) {}
 
@@ -61,6 +69,7 @@ public final class ReplicaCopy implements ActiveReplica.Appender {
   private static final int RANGE_BYTES = 512 << 10;
   private static final int URGENT_RANGE_BYTES = 1 << 20;
   private static final int RANGES_PER_WINDOW = 8;
+  private static final int SATURATED_WINDOW_BYTES = 2 * RANGE_BYTES;
 
   /** A shorter copy uses the journal and a low-latency connection. */
   private static final int MIN_BULK_BYTES = 128 << 10;
@@ -222,11 +231,19 @@ public final class ReplicaCopy implements ActiveReplica.Appender {
     return policy.urgent() && bulk;
   }
 
-  /** Bulk streams can keep the store saturated, so an urgent copy has a limit of its own. */
+  /**
+   * The window of a copy to a file ends at the durable length, so that its reads follow the pace of
+   * the disk. Bulk streams can keep the store saturated, which narrows it but does not close it.
+   */
   private boolean mustWaitForStore() {
-    return isExpedited()
-        ? requestedLength - task.replica().getDurableLength() >= getWindowBytes()
-        : task.replica().isSaturated(isUnlogged());
+    long pendingBytes = requestedLength - task.replica().getDurableLength();
+    if (isExpedited()) {
+      return pendingBytes >= getWindowBytes();
+    }
+    boolean saturated = task.replica().isSaturated(isUnlogged());
+    return (isUnlogged() && task.replica().acceptsUnloggedAppend())
+        ? pendingBytes >= (saturated ? SATURATED_WINDOW_BYTES : getWindowBytes())
+        : saturated;
   }
 
   private boolean isUnlogged() {
@@ -312,6 +329,7 @@ public final class ReplicaCopy implements ActiveReplica.Appender {
             .setOffset(offset)
             .setLength(length)
             .setCopy(true)
+            .setPurpose(policy.purpose())
             .build();
     // A timeout discards a large response, whereas a hedge bypasses a silent source and keeps it.
     boolean shortTimeout = attempt < order.size() && !isExpedited();

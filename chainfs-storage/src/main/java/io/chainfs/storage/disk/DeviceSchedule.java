@@ -15,8 +15,9 @@ import java.time.Duration;
 
 /**
  * Assigns consecutive time slots to the background operations of one device, so that they do not
- * reach it in bursts, and holds the share of time that they may take. Times are on the host's
- * monotonic clock. Nothing is held, so a process that stops delays no other. Thread-safe.
+ * reach it in bursts, and holds the share of time that they may take. Each floor has a sequence of
+ * slots of its own. Times are on the host's monotonic clock. Nothing is held, so a process that
+ * stops delays no other. Thread-safe.
  */
 public final class DeviceSchedule {
   /** The slots of different resources may overlap. */
@@ -34,7 +35,7 @@ public final class DeviceSchedule {
   }
 
   /** Beyond this wait, slots overlap. It also bounds the effect of a wrong stored value. */
-  private static final long MAX_WAIT_NANOS = Duration.ofMillis(250).toNanos();
+  private static final long MAX_WAIT_NANOS = Duration.ofMillis(100).toNanos();
 
   /** Background work never stops. */
   private static final double MIN_SHARE = 0.03;
@@ -46,7 +47,8 @@ public final class DeviceSchedule {
 
   private static final int SHARE_OFFSET = 16;
   private static final int ADJUSTMENT_TIME_OFFSET = 24;
-  private static final int STATE_BYTES = 32;
+  private static final int FLOORS_OFFSET = 32;
+  private static final int STATE_BYTES = 256;
 
   private static final VarHandle LONG_VIEW =
       MethodHandles.byteBufferViewVarHandle(long[].class, ByteOrder.nativeOrder());
@@ -75,10 +77,19 @@ public final class DeviceSchedule {
 
   /** Returns the start of the reserved slot, which is not before {@code nowNanos}. */
   public long reserveSlot(Resource resource, long nowNanos, long durationNanos) {
+    return reserveSlotAt(resource.offset, nowNanos, durationNanos);
+  }
+
+  /** Like {@link #reserveSlot}, for a {@code floorIndex} from 0 to 27. */
+  public long reserveFloorSlot(int floorIndex, long nowNanos, long durationNanos) {
+    return reserveSlotAt(FLOORS_OFFSET + Long.BYTES * floorIndex, nowNanos, durationNanos);
+  }
+
+  private long reserveSlotAt(int offset, long nowNanos, long durationNanos) {
     while (true) {
-      long endNanos = getLong(resource.offset);
+      long endNanos = getLong(offset);
       long startNanos = nowNanos + Math.max(0, Math.min(MAX_WAIT_NANOS, endNanos - nowNanos));
-      if (LONG_VIEW.compareAndSet(memory, resource.offset, endNanos, startNanos + durationNanos)) {
+      if (LONG_VIEW.compareAndSet(memory, offset, endNanos, startNanos + durationNanos)) {
         return startNanos;
       }
     }

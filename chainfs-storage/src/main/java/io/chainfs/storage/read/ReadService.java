@@ -17,6 +17,7 @@ import io.chainfs.storage.access.AccessControl;
 import io.chainfs.storage.active.ActiveReplica;
 import io.chainfs.storage.active.ReplicaTable;
 import io.chainfs.storage.replica.Replica;
+import io.chainfs.storage.volume.WorkClass;
 import io.chainfs.transport.EventLoop;
 import io.chainfs.transport.PeerIdentity;
 import io.chainfs.transport.rpc.RpcReply;
@@ -96,8 +97,17 @@ public final class ReadService {
     }
     readBytes.increment(length);
     return replica
-        .read(offset, length)
+        .read(offset, length, peer.role() == Role.USER ? WorkClass.READ : getWorkClass(request))
         .thenApply(chunks -> createReply(truncateChunks(chunks, readableLength)));
+  }
+
+  private static WorkClass getWorkClass(ReadReplicaRequest request) {
+    return switch (request.getPurpose()) {
+      case COPY_RECOVERY -> WorkClass.RECOVERY_READ;
+      case COPY_URGENT_REPAIR -> WorkClass.URGENT_REPAIR_READ;
+      case COPY_REPAIR -> WorkClass.REPAIR_READ;
+      default -> WorkClass.READ;
+    };
   }
 
   /**

@@ -1,6 +1,7 @@
 package io.chainfs.storage.replica;
 
 import io.chainfs.protocol.ChainFsException;
+import io.chainfs.storage.volume.WorkClass;
 import io.netty.buffer.ByteBuf;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -89,8 +90,8 @@ public interface Replica {
    */
   void markAsFenced();
 
-  /** Until the next stamp, unlogged appends get the disk share of repair, not of bulk streams. */
-  void markAsRepair();
+  /** Until the next stamp, unlogged appends have this class instead of that of bulk streams. */
+  void setUnloggedClass(WorkClass workClass);
 
   /**
    * Returns whether the appender should wait for {@link ReplicaStore.Listener#onSaturationEnded},
@@ -115,4 +116,7 @@ public interface Replica {
    * replica as damaged, and another error as unavailable. Its intact chunks stay readable.
    */
   CompletableFuture<Chunks> read(long offset, int length);
+
+  /** Like {@link #read(long, int)}, with the disk share of {@code workClass}. */
+  CompletableFuture<Chunks> read(long offset, int length, WorkClass workClass);
 }

@@ -62,7 +62,7 @@ public final class ReplicaReader {
       if (!request.workClass().verifiesDevice() && volume.getQueue().isLogBusy(loop.nanoTime())) {
         Disk.Task attempt =
             read.createCachedAttempt(() -> submitBulkRead(volume, replica, request, read));
-        submitRead(volume, WorkClass.CACHED_READ, read, attempt);
+        submitRead(volume, getBulkClass(request, WorkClass.CACHED_READ), read, attempt);
       } else {
         submitBulkRead(volume, replica, request, read);
       }
@@ -84,7 +84,12 @@ public final class ReplicaReader {
     if (cacheBypassEnabled && !repeated && volume.getQueue().isLogBusy(loop.nanoTime())) {
       read.bypassPageCache();
     }
-    submitRead(volume, verifying ? request.workClass() : WorkClass.BULK_READ, read, read);
+    submitRead(volume, getBulkClass(request, WorkClass.BULK_READ), read, read);
+  }
+
+  /** Copies and verifications keep their class. */
+  private static WorkClass getBulkClass(ReplicaRead.Request request, WorkClass clientClass) {
+    return request.workClass() == WorkClass.READ ? clientClass : request.workClass();
   }
 
   private void submitRead(Volume volume, WorkClass workClass, ReplicaRead read, Disk.Task task) {

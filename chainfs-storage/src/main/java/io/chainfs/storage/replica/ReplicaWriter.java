@@ -303,8 +303,8 @@ public final class ReplicaWriter implements SegmentedLog.Observer {
     return mayUseReserve && !replica.getPartition().getVolume().isFailed();
   }
 
-  void markAsRepair() {
-    unloggedClass = WorkClass.REPAIR;
+  void setUnloggedClass(WorkClass workClass) {
+    unloggedClass = workClass;
   }
 
   /**

@@ -310,9 +310,9 @@ public final class StoredReplica implements Replica {
   }
 
   @Override
-  public void markAsRepair() {
+  public void setUnloggedClass(WorkClass workClass) {
     if (writer != null) {
-      writer.markAsRepair();
+      writer.setUnloggedClass(workClass);
     }
   }
 
@@ -376,6 +376,7 @@ public final class StoredReplica implements Replica {
     return read(offset, length, WorkClass.READ);
   }
 
+  @Override
   public CompletableFuture<Chunks> read(long offset, int length, WorkClass workClass) {
     CompletableFuture<Chunks> result = new CompletableFuture<>();
     startRead(offset, length, workClass, result);

@@ -94,7 +94,8 @@ public final class Shard {
     var copier =
         new ReplicaCopier(
             network, rpc, environment.transferBufferBytes(), environment.repairPacer(), meters);
-    var statistics = new TrafficStatistics(meters, store.getStallHistory());
+    var statistics =
+        new TrafficStatistics(meters, store.getStallHistory(), store::recordFlushLatency);
     streams =
         new StreamService(
             loop,

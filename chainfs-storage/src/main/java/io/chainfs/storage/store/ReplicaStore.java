@@ -142,6 +142,9 @@ public interface ReplicaStore {
   /** Returns the queuing delay of the log's writes, which exceeds 1 on a saturated device. */
   double getLogCongestion();
 
+  /** Records a flush of a chain that this node heads. Background work yields to slow ones. */
+  void recordFlushLatency(long latencyNanos);
+
   /** Moves the replica to the front of the scrubber's queue. */
   void scrubReplica(long replicaId);
 

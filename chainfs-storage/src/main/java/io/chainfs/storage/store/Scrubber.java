@@ -19,6 +19,9 @@ public final class Scrubber {
   /** The least charge for a read, which limits the seek rate on small replicas. */
   private static final int MIN_CHARGED_BYTES = 128 << 10;
 
+  /** Later reads make up for a delay of up to this time, such as a pause of background work. */
+  private static final long MAX_LAG_NANOS = Duration.ofMillis(250).toNanos();
+
   private final EventLoop loop;
   private final VolumePartition partition;
   private final LongSupplier minBytesPerSecond;
@@ -32,6 +35,7 @@ public final class Scrubber {
   /** Later replicas wait for the next pass, or else a steady arrival would prolong this one. */
   private long endReplicaId;
 
+  private long nextReadNanos;
   private boolean passRunning;
   private boolean reading;
   private boolean stopped;
@@ -94,6 +98,7 @@ public final class Scrubber {
   void resumeReading() {
     if (!reading) {
       reading = true;
+      nextReadNanos = loop.nanoTime();
       loop.execute(this::scrubNextReplica);
     }
   }
@@ -136,8 +141,8 @@ public final class Scrubber {
 
   private void scrubRange(StoredReplica replica, long offset, long end) {
     int length = (int) Math.min(StoredReplica.SCAN_READ_BYTES, end - offset);
-    long dueNanos =
-        loop.nanoTime()
+    nextReadNanos +=
+        Math.max(0, loop.nanoTime() - nextReadNanos - MAX_LAG_NANOS)
             + Duration.ofSeconds(Math.max(length, MIN_CHARGED_BYTES)).toNanos()
                 / computeBytesPerSecond();
     replica
@@ -150,7 +155,7 @@ public final class Scrubber {
               }
               boolean finished = error != null || offset + length == end;
               loop.schedule(
-                  Duration.ofNanos(Math.max(0, dueNanos - loop.nanoTime())),
+                  Duration.ofNanos(Math.max(0, nextReadNanos - loop.nanoTime())),
                   finished
                       ? this::scrubNextReplica
                       : () -> scrubRange(replica, offset + length, end));

@@ -437,6 +437,11 @@ final class ShardStore implements ReplicaStore, SegmentedLog.Listener, StoredRep
   }
 
   @Override
+  public void recordFlushLatency(long latencyNanos) {
+    logVolume.getQueue().recordFlush(latencyNanos, loop.nanoTime());
+  }
+
+  @Override
   public void scrubReplica(long replicaId) {
     partitions.scrubReplica(replicaId);
   }

@@ -22,7 +22,8 @@ import org.jspecify.annotations.Nullable;
  * class with the lowest virtual time runs next. The log never waits here. While its flushes are
  * frequent, no class may run ahead of the elapsed time, and the {@link BackgroundThrottle} scales
  * the weights of the background classes. Each of their tasks then also waits for a slot in the
- * {@link DeviceSchedule}, so that all classes and processes together stay within that share.
+ * {@link DeviceSchedule}, so that all classes and processes together stay within that share. A
+ * class with a floor also reserves a slot of that floor, and takes the earlier of the two.
  */
 public final class FairQueue {
   /**
@@ -40,10 +41,13 @@ public final class FairQueue {
   private static final long MAX_CREDIT_NANOS = Duration.ofMillis(2).toNanos();
 
   // A leaky bucket, which stays above the threshold at more than 160 appends per second. Bulk
-  // streams log fewer, at their block boundaries.
+  // streams log fewer, at their block boundaries. It does not drain while appends are being
+  // written,
+  // because a saturated device completes few of them.
   private static final long ACTIVITY_NANOS_PER_APPEND = Duration.ofSeconds(1).toNanos() / 160;
   private static final long ACTIVITY_THRESHOLD_NANOS = Duration.ofMillis(100).toNanos();
   private static final long MAX_ACTIVITY_NANOS = Duration.ofMillis(200).toNanos();
+  private static final long MAX_EXPECTED_WRITE_NANOS = Duration.ofSeconds(2).toNanos();
 
   /** A slow device, which takes the share to its minimum, is no reason to stop cached reads. */
   private static final double MIN_PROCESSOR_SHARE = 0.25;
@@ -57,7 +61,9 @@ public final class FairQueue {
   private final Map<Disk.Queue, Integer> runningCounts = new EnumMap<>(Disk.Queue.class);
   private final List<Request> runningReads = new ArrayList<>();
   private final List<Request> countedWrites = new ArrayList<>();
-  private volatile long logActivityEndNanos;
+  private volatile long logBusyEndNanos;
+  private long activityNanos;
+  private long lastWriteEndNanos;
   private long virtualNanos;
   private long lastUpdateNanos;
   private long wakeUpNanos;
@@ -66,21 +72,39 @@ public final class FairQueue {
     this.schedule = schedule;
     throttle = new BackgroundThrottle(schedule, nowNanos);
     this.threadCount = threadCount;
-    logActivityEndNanos = nowNanos;
+    logBusyEndNanos = nowNanos;
+    lastWriteEndNanos = nowNanos;
     lastUpdateNanos = nowNanos;
     wakeUpNanos = nowNanos;
     for (WorkClass workClass : WorkClass.values()) {
-      flows.put(workClass, new Flow(workClass));
+      flows.put(workClass, new Flow(workClass, flows.size()));
     }
   }
 
   /** The times enclose only the system call, and not the wait for an event loop. */
   public synchronized void recordLogWrite(int appendCount, long startNanos, long endNanos) {
-    long activityNanos =
-        Math.max(0, logActivityEndNanos - endNanos) + appendCount * ACTIVITY_NANOS_PER_APPEND;
-    logActivityEndNanos = endNanos + Math.min(MAX_ACTIVITY_NANOS, activityNanos);
-    if (isLogBusy(endNanos)) {
+    long writeNanos = appendCount == 0 ? 0 : endNanos - startNanos;
+    long idleNanos = Math.max(0, endNanos - writeNanos - lastWriteEndNanos);
+    activityNanos =
+        Math.min(
+            MAX_ACTIVITY_NANOS,
+            Math.max(0, activityNanos - idleNanos) + appendCount * ACTIVITY_NANOS_PER_APPEND);
+    lastWriteEndNanos = endNanos;
+    if (activityNanos > ACTIVITY_THRESHOLD_NANOS) {
+      // The log stays busy during its next write, which may take twice as long as this one.
+      logBusyEndNanos =
+          endNanos
+              + activityNanos
+              - ACTIVITY_THRESHOLD_NANOS
+              + Math.min(MAX_EXPECTED_WRITE_NANOS, 2 * writeNanos);
       throttle.recordLogWrite(startNanos, endNanos);
+    }
+  }
+
+  /** Records the time from a log's packet to its ack, at the head of its chain. */
+  public synchronized void recordFlush(long latencyNanos, long nowNanos) {
+    if (isLogBusy(nowNanos)) {
+      throttle.recordFlush(latencyNanos);
     }
   }
 
@@ -91,7 +115,7 @@ public final class FairQueue {
 
   /** Returns whether a log on this device receives frequent flushes. */
   public boolean isLogBusy(long nowNanos) {
-    return logActivityEndNanos - nowNanos > ACTIVITY_THRESHOLD_NANOS;
+    return logBusyEndNanos - nowNanos > 0;
   }
 
   /** Must be called on {@code loop}. The factory may run inside this call. */
@@ -185,8 +209,9 @@ public final class FairQueue {
     // The wait for a slot counts toward the class's own delay, instead of adding to it.
     long creditNanos = MAX_CREDIT_NANOS + (next.hasSlot ? next.slotWaitNanos : 0);
     next.virtualNanos = Math.max(next.virtualNanos, virtualNanos - creditNanos);
-    next.hasSlot = false;
     Request request = next.requests.remove();
+    request.beyondFloor = next.hasSlot && !next.hasFloorSlot;
+    next.hasSlot = false;
     // The estimate keeps a class from starting several tasks before the first is charged.
     request.estimatedCharge = next.lastCharge;
     next.virtualNanos += next.lastCharge;
@@ -231,6 +256,12 @@ public final class FairQueue {
     boolean throttled = flow.workClass.isBackground() && isLogBusy(request.loop.nanoTime());
     double scaledNanos = durationNanos / (throttled ? flow.getShare() : 1);
     flow.lastCharge = Math.min((long) scaledNanos, MAX_CHARGE_NANOS) * 100 / flow.workClass.weight;
+    if (throttled && flow.floorShare > 0) {
+      flow.lastCharge = Math.min(flow.lastCharge, (long) (durationNanos / flow.floorShare));
+    }
+    if (request.beyondFloor) {
+      throttle.recordWorkBeyondFloor(durationNanos);
+    }
     flow.virtualNanos += flow.lastCharge - request.estimatedCharge;
     flow.addRunningTasks(request.hung ? 0 : -1);
     runningReads.remove(request);
@@ -242,6 +273,8 @@ public final class FairQueue {
     private final Disk.Queue queue;
     private final WorkClass workClass;
     private final DeviceSchedule.Resource resource;
+    private final int floorIndex;
+    private final double floorShare;
     private final int maxRunningCount;
     private final ArrayDeque<Request> requests = new ArrayDeque<>();
     private long virtualNanos;
@@ -249,11 +282,14 @@ public final class FairQueue {
     private int runningCount;
     private long meanDurationNanos;
     private boolean hasSlot;
+    private boolean hasFloorSlot;
     private long slotStartNanos;
     private long slotWaitNanos;
 
-    Flow(WorkClass workClass) {
+    Flow(WorkClass workClass, int floorIndex) {
       this.workClass = workClass;
+      this.floorIndex = floorIndex;
+      floorShare = workClass.floorPercent / 100.0;
       queue = workClass.queue;
       resource =
           workClass == WorkClass.CACHED_READ
@@ -288,12 +324,26 @@ public final class FairQueue {
         return delayNanos;
       }
       if (!hasSlot) {
-        hasSlot = true;
-        slotStartNanos =
-            schedule.reserveSlot(resource, nowNanos, (long) (meanDurationNanos / getShare()));
-        slotWaitNanos = slotStartNanos - nowNanos;
+        reserveSlot(nowNanos);
       }
       return slotStartNanos - nowNanos;
+    }
+
+    /** Work within a floor also uses up the share, and work within the share uses up the floor. */
+    private void reserveSlot(long nowNanos) {
+      long shareWaitNanos =
+          schedule.reserveSlot(resource, nowNanos, (long) (meanDurationNanos / getShare()))
+              - nowNanos;
+      long floorWaitNanos =
+          floorShare == 0
+              ? Long.MAX_VALUE
+              : schedule.reserveFloorSlot(
+                      floorIndex, nowNanos, (long) (meanDurationNanos / floorShare))
+                  - nowNanos;
+      hasSlot = true;
+      hasFloorSlot = floorWaitNanos <= shareWaitNanos;
+      slotWaitNanos = Math.min(shareWaitNanos, floorWaitNanos);
+      slotStartNanos = nowNanos + slotWaitNanos;
     }
 
     void addRunningTasks(int count) {
@@ -311,6 +361,7 @@ public final class FairQueue {
     private long estimatedCharge;
     private long dispatchNanos;
     private boolean hung;
+    private boolean beyondFloor;
     private long startNanos;
     private long endNanos;
 

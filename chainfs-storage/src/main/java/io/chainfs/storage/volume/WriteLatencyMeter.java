@@ -9,6 +9,9 @@ public final class WriteLatencyMeter {
   /** A volume that is avoided gets no new samples, so it is tried again after this time. */
   private static final Duration SAMPLE_RETENTION = Duration.ofSeconds(30);
 
+  /** Each expiry can cost a writer on another slow volume one refusal, so it is much rarer. */
+  private static final Duration SLOW_VOLUME_RETENTION = Duration.ofMinutes(10);
+
   /** One running task. */
   public static final class Sample {
     private final long startNanos;
@@ -63,9 +66,9 @@ public final class WriteLatencyMeter {
     return runningSamples.stream().mapToLong(this::getNanosPerFile).max().orElse(0);
   }
 
-  /** Returns the time per file of the last finished task, or 0. */
+  /** Returns the time per file of the last finished task if it is recent, or 0. */
   synchronized long getLastDurationNanos() {
-    return lastDurationNanos;
+    return hasSampleWithin(SLOW_VOLUME_RETENTION) ? lastDurationNanos : 0;
   }
 
   /** Returns the age of the oldest running task, or 0. */
@@ -92,6 +95,10 @@ public final class WriteLatencyMeter {
   }
 
   private long getRecentMeanNanos() {
-    return clock.getAsLong() - lastSampleNanos < SAMPLE_RETENTION.toNanos() ? meanNanos : 0;
+    return hasSampleWithin(SAMPLE_RETENTION) ? meanNanos : 0;
+  }
+
+  private boolean hasSampleWithin(Duration age) {
+    return clock.getAsLong() - lastSampleNanos < age.toNanos();
   }
 }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.chainfs.config.Settings;
 import io.chainfs.protocol.ChainFsException;
 import io.chainfs.protocol.StorageMethods;
+import io.chainfs.protocol.message.CopyPurpose;
 import io.chainfs.protocol.message.ErrorCode;
 import io.chainfs.protocol.message.Pipeline;
 import io.chainfs.protocol.message.ReplicaLocation;
@@ -19,7 +20,9 @@ import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
@@ -106,6 +109,35 @@ class ReplicaCopierTest {
     assertThat(copy.getResult()).isNotDone();
     simulation.runFor(Duration.ofSeconds(2));
     assertThat(copy.getResult()).isCompletedExceptionally();
+  }
+
+  /** At the pacer's rate of 1 MiB/s, the first repair has reserved the next half second. */
+  @Test
+  void copyOfALastReplicaOvertakesQueuedRepairs() throws IOException {
+    Map<Long, CopyPurpose> purposesByBlockId = new TreeMap<>();
+    server.registerWithAttachment(
+        StorageMethods.READ_REPLICA,
+        request -> 0,
+        (peer, request) -> {
+          purposesByBlockId.put(request.getBlockId(), request.getPurpose());
+          return new CompletableFuture<>();
+        });
+    var sources = List.of(ReplicaLocation.newBuilder().setAddress(SOURCE_ADDRESS).build());
+    for (long blockId = 1; blockId <= REPAIR_COUNT; blockId++) {
+      copier.copyForRepair(
+          new ReplicaCopy.Task(store.createReplica(blockId, blockId, 1), sources, 1, 4 << 20));
+    }
+    simulation.runFor(Duration.ofMillis(100));
+
+    long urgentBlockId = REPAIR_COUNT + 1;
+    copier.copyForUrgentRepair(
+        new ReplicaCopy.Task(
+            store.createReplica(urgentBlockId, urgentBlockId, 1), sources, 1, 4 << 20));
+    simulation.runFor(Duration.ofMillis(100));
+
+    assertThat(purposesByBlockId)
+        .isEqualTo(
+            Map.of(1L, CopyPurpose.COPY_REPAIR, urgentBlockId, CopyPurpose.COPY_URGENT_REPAIR));
   }
 
   @Test

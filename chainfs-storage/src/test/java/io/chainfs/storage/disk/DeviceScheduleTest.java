@@ -29,7 +29,7 @@ class DeviceScheduleTest {
     schedule.reserveSlot(DEVICE, Duration.ofDays(1).toNanos(), 30);
 
     long startNanos = schedule.reserveSlot(DEVICE, 0, 30);
-    assertThat(startNanos).isEqualTo(Duration.ofMillis(250).toNanos());
+    assertThat(startNanos).isEqualTo(Duration.ofMillis(100).toNanos());
     assertThat(schedule.reserveSlot(DEVICE, startNanos + 30, 30)).isEqualTo(startNanos + 30);
   }
 

@@ -39,7 +39,6 @@ class BackgroundStarvationTest {
   }
 
   @Test
-  @ExpectedFailure("scrubbed bytes per second")
   void scrubberReachesItsLeastRateBesideALog() throws ChainFsException {
     assertThat(measureScrubRate(Duration.ofMillis(2)))
         .as("scrubbed bytes per second")

@@ -16,8 +16,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.function.IntSupplier;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class FairQueueTest {
@@ -30,6 +32,7 @@ class FairQueueTest {
 
   private final Map<WorkClass, Long> busyNanos = new EnumMap<>(WorkClass.class);
   private Duration flushInterval = Duration.ofMillis(1);
+  private @Nullable IntSupplier flushMicros;
   private int runningCount;
   private int overlappingTaskCount;
 
@@ -87,7 +90,7 @@ class FairQueueTest {
     assertThat(overlappingTaskCount).isLessThan(taskCounts.get(WorkClass.BULK) / 50);
   }
 
-  /** No task waits more than 250 ms for its slot. */
+  /** No task waits more than 100 ms for its slot. */
   @Test
   void eachProcessOnACrowdedSlowDeviceKeepsItsMinimum() {
     for (int index = 1; index < 4; index++) {
@@ -97,7 +100,7 @@ class FairQueueTest {
     runLog(Duration.ofSeconds(5), () -> 500);
     runLog(Duration.ofSeconds(1), () -> 5000);
 
-    assertThat(measureBusyFraction(WorkClass.BULK, () -> 5000)).isBetween(4 * 0.019, 4 * 0.03);
+    assertThat(measureBusyFraction(WorkClass.BULK, () -> 5000)).isBetween(4 * 0.025, 4 * 0.05);
   }
 
   @Test
@@ -148,6 +151,88 @@ class FairQueueTest {
     assertThat(measureBusyFraction(WorkClass.CACHED_READ, () -> 5000)).isBetween(0.2, 0.3);
   }
 
+  @ParameterizedTest
+  @CsvSource({"URGENT_REPAIR, 0.5", "STANDBY, 0.3", "REPAIR, 0.1", "SCRUB, 0.15"})
+  void classKeepsItsFloorBesideAStreamOnASlowDevice(WorkClass workClass, double floorShare) {
+    keepBacklogged(WorkClass.BULK);
+    keepBacklogged(workClass);
+    runLog(Duration.ofSeconds(5), () -> 500);
+    runLog(Duration.ofSeconds(1), () -> 5000);
+
+    assertThat(measureBusyFraction(workClass, () -> 5000))
+        .isBetween(0.85 * floorShare, 1.05 * floorShare);
+    assertThat(measureBusyFraction(WorkClass.BULK, () -> 5000)).isBetween(0.02, 0.05);
+  }
+
+  @Test
+  void processesOnOneDeviceShareAFloor() {
+    for (int index = 1; index < 4; index++) {
+      volumes.add(createVolume());
+    }
+    keepBacklogged(WorkClass.URGENT_REPAIR);
+    runLog(Duration.ofSeconds(5), () -> 500);
+    runLog(Duration.ofSeconds(1), () -> 5000);
+
+    assertThat(measureBusyFraction(WorkClass.URGENT_REPAIR, () -> 5000)).isBetween(0.4, 0.55);
+  }
+
+  /** Without a network, the same delay of writes limits the work to a quarter of the time. */
+  @Test
+  void networkInTheFlushWidensTheMarginOfWrites() {
+    IntSupplier logWriteMicros = () -> runningCount > 0 ? 1583 : 1000;
+    flushMicros = () -> 5000 + logWriteMicros.getAsInt();
+    keepBacklogged(WorkClass.BULK);
+    runLog(Duration.ofSeconds(5), logWriteMicros);
+
+    assertThat(measureBusyFraction(WorkClass.BULK, logWriteMicros)).isGreaterThan(0.9);
+  }
+
+  /** The geometric mean reaches 1.3 times the baseline when the work takes 38% of the time. */
+  @Test
+  void delayOutsideTheDeviceLimitsTheShareForAsLongAsItLasts() {
+    flushMicros = () -> runningCount > 0 ? 12_000 : 6000;
+    runLog(Duration.ofSeconds(5), () -> 500);
+    keepBacklogged(WorkClass.REPAIR);
+    runLog(Duration.ofSeconds(60), () -> 500);
+
+    assertThat(measureBusyFraction(WorkClass.REPAIR, () -> 500)).isBetween(0.3, 0.45);
+  }
+
+  @Test
+  void lastingDelayWithAnotherCauseBecomesTheBaseline() {
+    flushMicros = () -> 6000;
+    runLog(Duration.ofSeconds(5), () -> 500);
+    keepBacklogged(WorkClass.REPAIR);
+    flushMicros = () -> 12_000;
+    runLog(Duration.ofSeconds(15), () -> 500);
+
+    assertThat(measureBusyFraction(WorkClass.REPAIR, () -> 500)).isGreaterThan(0.9);
+  }
+
+  @Test
+  void deviceThatTheLogSaturatesForAMinuteLeavesStreamsTheirFloor() {
+    keepBacklogged(WorkClass.BULK);
+    runLog(Duration.ofSeconds(5), () -> 500);
+    runLog(Duration.ofSeconds(50), () -> 10_000);
+
+    assertThat(measureBusyFraction(WorkClass.BULK, () -> 10_000)).isBetween(0.02, 0.05);
+  }
+
+  @Test
+  void logStaysBusyWhileItsWritesAreSlow() {
+    FairQueue queue = volumes.get(0).getQueue();
+    runLog(Duration.ofSeconds(1), () -> 500);
+
+    for (int writeMillis : List.of(50, 100, 200, 300, 300, 300)) {
+      long startNanos = loop.nanoTime();
+      simulation.runFor(Duration.ofMillis(writeMillis));
+      assertThat(queue.isLogBusy(loop.nanoTime())).as("writeMillis=%d", writeMillis).isTrue();
+      queue.recordLogWrite(15, startNanos, loop.nanoTime());
+    }
+    simulation.runFor(Duration.ofSeconds(1));
+    assertThat(queue.isLogBusy(loop.nanoTime())).isFalse();
+  }
+
   @Test
   void recoveryIsNeverThrottled() {
     keepBacklogged(WorkClass.RECOVERY);
@@ -176,6 +261,9 @@ class FairQueueTest {
     for (long count = duration.dividedBy(flushInterval); count > 0; count--) {
       long endNanos = loop.nanoTime() + 1000L * writeMicros.getAsInt();
       volumes.forEach(volume -> volume.getQueue().recordLogWrite(1, loop.nanoTime(), endNanos));
+      if (flushMicros != null) {
+        volumes.get(0).getQueue().recordFlush(1000L * flushMicros.getAsInt(), loop.nanoTime());
+      }
       simulation.runFor(flushInterval);
     }
   }

@@ -2,7 +2,6 @@ package io.chainfs.storage.volume;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.chainfs.testing.ExpectedFailure;
 import java.time.Duration;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
@@ -10,7 +9,6 @@ import org.junit.jupiter.api.Test;
 class WriteLatencyMeterTest {
   /** A volume counts as slow while this duration is high, which delays noticing a hung sibling. */
   @Test
-  @ExpectedFailure("duration of the last write after an idle hour")
   void slowWriteExpiresOnAnIdleVolume() {
     AtomicLong clockNanos = new AtomicLong();
     WriteLatencyMeter meter = new WriteLatencyMeter(clockNanos::get);

@@ -133,7 +133,8 @@ final class BlockCopier {
             .setBlockId(blockId)
             .setStamp(block.getStamp())
             .setLength(block.getLength())
-            .setRepair(true);
+            .setRepair(true)
+            .setUrgent(BlockAssessment.assessBlock(nodes, block).isUrgent());
     sources.forEach(source -> request.addSources(runtime.getView().getLocation(source.replica())));
     activeBlockIds.add(blockId);
     addUsedSlots(owners, slotCount);
