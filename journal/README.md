@@ -25,6 +25,7 @@ One file for each design decision, and one in [bugs](bugs) for each class of bug
 - [Suspecting early without replacing healthy nodes](early-suspicion.md)
 - [Elections without the election thread of Ratis](elections.md)
 - [Extents, truncate and concat](extents.md)
+- [A new leader's first probes](first-probes.md)
 - [Stalls after a failure](failure-stalls.md)
 - [One allocation per device](device-allocation.md)
 - [One fair queue per device](fair-queue.md)

@@ -25,6 +25,7 @@ import io.chainfs.protocol.ChainFsException;
 import io.chainfs.protocol.GroupMethods;
 import io.chainfs.protocol.RpcMethod;
 import io.chainfs.transport.PeerIdentity;
+import io.chainfs.transport.rpc.RpcClient;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -47,11 +48,12 @@ final class Leadership {
   Leadership(
       ServiceDependencies dependencies,
       MetadataState state,
+      RpcClient rpcClient,
       LeaderServices.Factory servicesFactory,
       boolean afterOutage,
       boolean followedConfirmedLeader) {
     this.dependencies = dependencies;
-    context = new ServingLoopContext(dependencies, state, followedConfirmedLeader);
+    context = new ServingLoopContext(dependencies, state, rpcClient, followedConfirmedLeader);
     leader = servicesFactory.startServices(context);
     reclaimDriver = new ReclaimDriver(context, state);
     fencer = new WriterFencer(context, state, leader);

@@ -15,6 +15,7 @@ import io.chainfs.metadata.rpc.MethodPolicies;
 import io.chainfs.metadata.rpc.ServiceMethods;
 import io.chainfs.metadata.service.context.LeaderServices;
 import io.chainfs.metadata.service.group.CallRelay;
+import io.chainfs.metadata.service.group.ConnectionKeeper;
 import io.chainfs.metadata.service.group.LevelMigration;
 import io.chainfs.metadata.service.group.NodeProber;
 import io.chainfs.metadata.service.group.StorageCallRelay;
@@ -27,12 +28,15 @@ import io.chainfs.metadata.state.store.ClusterIdentity;
 import io.chainfs.metadata.state.store.StateListener;
 import io.chainfs.protocol.ChainFsException;
 import io.chainfs.protocol.RpcMethod;
+import io.chainfs.protocol.Shards;
+import io.chainfs.protocol.StorageMethods;
 import io.chainfs.protocol.VersionRange;
 import io.chainfs.protocol.message.Authority;
 import io.chainfs.protocol.message.ErrorCode;
 import io.chainfs.protocol.message.ServerLevel;
 import io.chainfs.transport.EventLoop;
 import io.chainfs.transport.Network;
+import io.chainfs.transport.TransportSettings;
 import io.chainfs.transport.rpc.RpcClient;
 import io.chainfs.transport.rpc.RpcServer;
 import io.micrometer.core.instrument.Gauge;
@@ -42,6 +46,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -57,6 +62,11 @@ public final class MetadataService {
   private final ServiceDependencies dependencies;
   private final KeyValueStore store;
   private final LeaderServices.Factory servicesFactory;
+  private final ConnectionKeeper memberConnections;
+
+  /** The next leadership uses these connections. */
+  private final ConnectionKeeper nodeConnections;
+
   private final RpcClient rpcClient;
   private final CallRelay relay;
   private @Nullable MetadataState state;
@@ -142,7 +152,10 @@ public final class MetadataService {
     this.store = store;
     this.servicesFactory = servicesFactory;
     rpcServer.setClusterUuid(() -> clusterUuid);
-    rpcClient = new RpcClient(network);
+    memberConnections =
+        new ConnectionKeeper(network, ServiceMethods.GET_FEATURE_LEVEL, this::listOtherMembers);
+    nodeConnections = new ConnectionKeeper(network, StorageMethods.PING, this::listProbedAddresses);
+    rpcClient = memberConnections.getRpcClient();
     relay =
         new CallRelay(
             dependencies, rpcServer, rpcClient, () -> leadership != null, this::getClusterUuid);
@@ -173,13 +186,16 @@ public final class MetadataService {
     updateClusterUuid();
     updateRole();
     dependencies.log().start(new LogListener());
+    memberConnections.schedulePings();
+    nodeConnections.schedulePings();
   }
 
   /** Stops serving. Entries are still applied until the owner closes the log. */
   public void close() {
     closed = true;
     endLeadership();
-    rpcClient.close();
+    memberConnections.close();
+    nodeConnections.close();
   }
 
   /** Returns the addresses of the storage nodes in this member's applied state. */
@@ -273,6 +289,24 @@ public final class MetadataService {
     registerRelayedMethod(rpcServer, method, DuplicateCalls.wrapHandler(method, handler));
   }
 
+  private List<String> listOtherMembers() {
+    String ownAddress = dependencies.settings().get(TransportSettings.LISTEN_ADDRESS);
+    return dependencies.log().getMemberAddresses().stream()
+        .filter(address -> !address.equals(ownAddress))
+        .toList();
+  }
+
+  private List<String> listProbedAddresses() {
+    return getState().getNodes().stream()
+        .filter(node -> !node.hasUnreachableSinceMillis() && !node.getReplaced())
+        .flatMap(
+            node ->
+                Stream.of(
+                    node.getAddress(),
+                    Shards.getProbeAddress(node.getAddress(), node.getShardCount())))
+        .toList();
+  }
+
   private void updateClusterUuid() {
     clusterUuid = ClusterIdentity.getUuid(getState().getSummary());
   }
@@ -315,7 +349,12 @@ public final class MetadataService {
       updateClusterUuid();
       leadership =
           new Leadership(
-              dependencies, getState(), servicesFactory, afterOutage, followedConfirmedLeader);
+              dependencies,
+              getState(),
+              nodeConnections.getRpcClient(),
+              servicesFactory,
+              afterOutage,
+              followedConfirmedLeader);
     }
   }
 
@@ -332,6 +371,7 @@ public final class MetadataService {
     if (ended != null) {
       LOG.info("Stopped serving as the leader");
       ended.close();
+      nodeConnections.replaceRpcClient();
     }
   }
 

@@ -228,7 +228,11 @@ class DeletionScenarioTest extends Scenario {
     file.writeAndFlush(100);
     MetadataHost leader = cluster.awaitLeader();
     long fileId = leader.readState().getOpenFiles().lastKey();
-    simulation.await(client.createDirectories("/other", 0755));
+    // The client may use a follower as its relay for up to 5 s, and leaves it at its next call.
+    for (int index = 0; index < 2; index++) {
+      simulation.await(client.createDirectories("/other-" + index, 0755));
+      simulation.runFor(Duration.ofSeconds(6));
+    }
     // Without a quorum, all commands enter the log before the deletion is applied.
     List<MetadataHost> followers =
         cluster.getMetadataHosts().stream().filter(host -> !host.equals(leader)).toList();

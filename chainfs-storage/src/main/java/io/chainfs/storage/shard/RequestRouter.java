@@ -91,11 +91,11 @@ public final class RequestRouter {
         StorageMethods.VERIFY_JOURNAL,
         (peer, request) ->
             shards.callAll(shard -> shard.getStore().verifyJournal()).thenApply(all -> request));
-    server.register(StorageMethods.PING, (peer, request) -> completedFuture(request));
     registerProbeHandler(server, access);
   }
 
   public static void registerProbeHandler(RpcServer server, AccessControl access) {
+    server.register(StorageMethods.PING, (peer, request) -> completedFuture(request));
     server.register(
         StorageMethods.CHECK_READY,
         (peer, authority) -> {

@@ -102,7 +102,7 @@ public final class RpcClient {
   }
 
   /** Extends the idle timeout of the current low-latency connection to {@code address}, if any. */
-  void setIdleExtension(String address, Duration extension) {
+  public void setIdleExtension(String address, Duration extension) {
     ClientConnection connection =
         currentConnections.get(new Endpoint(address, TrafficClass.LOW_LATENCY));
     if (connection != null) {

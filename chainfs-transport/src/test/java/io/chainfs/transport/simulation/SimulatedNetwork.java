@@ -50,6 +50,7 @@ public final class SimulatedNetwork {
   private final Set<String> unpoweredHosts = new HashSet<>();
   private final Map<Link, Integer> blockCounts = new HashMap<>();
   private final Map<Link, Duration> extraDelays = new LinkedHashMap<>();
+  private final Map<String, Duration> handshakeDelaysByHost = new HashMap<>();
   private final Map<String, BandwidthLimit> bandwidthsBySource = new HashMap<>();
   private final Set<SimulatedPipe> stalledPipes = new LinkedHashSet<>();
   private final CRC32C trafficChecksum = new CRC32C();
@@ -86,6 +87,11 @@ public final class SimulatedNetwork {
   public void setDelay(String source, String destination, Duration delay) {
     extraDelays.compute(
         new Link(source, destination), (link, previous) -> delay.isZero() ? null : delay);
+  }
+
+  /** Delays the first frames of the connections that {@code host} opens or accepts, as TLS does. */
+  public void setHandshakeDelay(String host, Duration delay) {
+    handshakeDelaysByHost.put(host, delay);
   }
 
   /**
@@ -147,6 +153,12 @@ public final class SimulatedNetwork {
       }
     }
     return delayNanos;
+  }
+
+  long getHandshakeNanos(String source, String destination) {
+    return Math.max(
+        handshakeDelaysByHost.getOrDefault(source, Duration.ZERO).toNanos(),
+        handshakeDelaysByHost.getOrDefault(destination, Duration.ZERO).toNanos());
   }
 
   /** Returns the time until the last of the bytes has left {@code source}. */

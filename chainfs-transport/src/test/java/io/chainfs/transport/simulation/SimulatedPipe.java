@@ -42,7 +42,8 @@ final class SimulatedPipe {
   }
 
   void sendControl(Kind kind) {
-    addSegment(kind, null, chooseDelayNanos());
+    long handshakeNanos = kind == Kind.SYN ? network.getHandshakeNanos(source, destination) : 0;
+    addSegment(kind, null, chooseDelayNanos() + handshakeNanos);
   }
 
   void sendData(SimulatedFrame frame, long delayNanos) {

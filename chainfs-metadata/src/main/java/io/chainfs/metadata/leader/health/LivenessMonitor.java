@@ -109,6 +109,9 @@ public final class LivenessMonitor implements NodeRegistry.Listener {
     extendDeadline(node, nextIntervalMillis);
     boolean first = node.awaitingFirstHeartbeat;
     node.awaitingFirstHeartbeat = false;
+    if (first) {
+      registry.expireRackBalance();
+    }
     if (node.isReachable()) {
       node.liveness = Liveness.SERVING;
       node.livenessKnown = true;

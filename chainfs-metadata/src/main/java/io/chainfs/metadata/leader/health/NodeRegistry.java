@@ -278,6 +278,10 @@ public final class NodeRegistry implements NodeSet<Node> {
   private void addRackCount(NodeRecord record, int increment) {
     nodeCountsByRack.merge(record.getRack(), increment, Integer::sum);
     nodeCountsByRack.remove(record.getRack(), 0);
+    expireRackBalance();
+  }
+
+  void expireRackBalance() {
     rackBalanceExpiryMillis = Long.MIN_VALUE;
   }
 

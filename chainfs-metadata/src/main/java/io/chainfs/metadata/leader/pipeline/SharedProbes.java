@@ -6,10 +6,15 @@ import io.chainfs.metadata.leader.health.NodeRegistry;
 import io.chainfs.metadata.leader.runtime.LeaderRuntime;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Shares probes among suspicions, and measures how long healthy nodes take to answer them. */
 final class SharedProbes {
+  private static final Logger logger = LoggerFactory.getLogger(SharedProbes.class);
+
   /** Below the idle timeout of a connection, so that no check waits for a handshake. */
   private static final long REFRESH_NANOS = Duration.ofSeconds(2).toNanos();
 
@@ -41,6 +46,10 @@ final class SharedProbes {
     this.registry = registry;
     this.liveness = liveness;
     runtime.schedulePeriodic(LeaderRuntime.TICK_INTERVAL, this::refreshProbes);
+    // The silence of a node that has failed during the election counts from now.
+    refreshProbes();
+    List<Probe> firstProbes = List.copyOf(latestProbes.values());
+    runtime.schedule(LivenessMonitor.PROBE_TIMEOUT, () -> logFirstProbes(firstProbes));
   }
 
   /**
@@ -67,7 +76,7 @@ final class SharedProbes {
         liveness.checkRunning(node),
         ready -> {
           probe.finishCall(/* success= */ true);
-          // A first probe includes the connection's handshake.
+          // A first probe may include the connection's handshake.
           if (latest != null) {
             peaksByNode.put(
                 node,
@@ -78,6 +87,24 @@ final class SharedProbes {
         },
         error -> probe.finishCall(/* success= */ false));
     return probe;
+  }
+
+  private static void logFirstProbes(List<Probe> probes) {
+    long[] responseMicros =
+        probes.stream()
+            .filter(Probe::isAnswered)
+            .mapToLong(probe -> probe.getResponseNanos() / 1000)
+            .sorted()
+            .toArray();
+    if (responseMicros.length > 0) {
+      logger.info(
+          "First probes of this leadership: nodeCount={} answerCount={} medianMicros={} p90Micros={} maxMicros={}",
+          probes.size(),
+          responseMicros.length,
+          responseMicros[responseMicros.length / 2],
+          responseMicros[responseMicros.length * 9 / 10],
+          responseMicros[responseMicros.length - 1]);
+    }
   }
 
   private void refreshProbes() {

@@ -87,11 +87,7 @@ public final class SuspicionProber {
     }
 
     private long computeTimeoutNanos(List<Long> silentIds) {
-      long peerNanos =
-          probesByStorageId.values().stream()
-              .mapToLong(Probe::getResponseNanos)
-              .max()
-              .orElseThrow();
+      long peerNanos = getPeerResponseNanos();
       long minNanos = ChangeCost.MAX_NANOS;
       if (cost != null && silentIds.size() < Limits.REPLICA_COUNT) {
         long noiseNanos =
@@ -105,6 +101,17 @@ public final class SuspicionProber {
         minNanos = Math.min(minNanos, Math.max(silentIds.size() * noiseNanos, copyNanos));
       }
       return Math.max(Math.max(floorNanos, minNanos), PEER_FACTOR * peerNanos);
+    }
+
+    /** Returns the second longest response time, because overload delays more than one peer. */
+    private long getPeerResponseNanos() {
+      long[] responseNanos =
+          probesByStorageId.values().stream()
+              .filter(Probe::isAnswered)
+              .mapToLong(Probe::getResponseNanos)
+              .sorted()
+              .toArray();
+      return responseNanos.length == 0 ? 0 : responseNanos[Math.max(0, responseNanos.length - 2)];
     }
 
     private Probe getProbe(long storageId) {

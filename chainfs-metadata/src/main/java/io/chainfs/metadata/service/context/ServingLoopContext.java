@@ -39,12 +39,16 @@ public final class ServingLoopContext implements LeaderContext {
   private final boolean followedConfirmedLeader;
   private boolean closed;
 
+  /** Closes {@code rpcClient} at the end of the leadership. */
   public ServingLoopContext(
-      ServiceDependencies dependencies, MetadataState view, boolean followedConfirmedLeader) {
+      ServiceDependencies dependencies,
+      MetadataState view,
+      RpcClient rpcClient,
+      boolean followedConfirmedLeader) {
     this.dependencies = dependencies;
     this.followedConfirmedLeader = followedConfirmedLeader;
     this.view = view;
-    rpcClient = new RpcClient(dependencies.network());
+    this.rpcClient = rpcClient;
     batcher = new ProposalBatcher(dependencies, view.getSummary());
     barriers = new ReadBarriers(dependencies);
     management = new ManagementLoopContext(this, view, dependencies.managementNetwork());
