@@ -161,6 +161,7 @@ One file for each design decision, and one in [bugs](bugs) for each class of bug
 - [A delayed heartbeat invalidated an intact open replica](bugs/delayed-heartbeat-invalidates-replica.md)
 - [Closing a Hadoop file system fenced its own stream](bugs/delete-on-exit-fences-own-stream.md)
 - [A deletion was reported before its writer was fenced](bugs/deletion-reported-before-fence.md)
+- [A node whose address another had taken counted as retired](bugs/displaced-node-counts-as-retired.md)
 - [`get -f` dropped the local file's ACL](bugs/download-drops-acl.md)
 - [Empty replica files displaced an intact copy](bugs/empty-files-displace-intact-copy.md)
 - [Purging an empty quarantine did not end a restore](bugs/empty-purge-keeps-restore.md)

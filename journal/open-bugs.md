@@ -22,7 +22,6 @@ The stalls that only the record of 0.5.0 admits are unexamined, apart from [an i
 
 ## Leads
 
-- A node that another has displaced from its address counts as retired in `RestoreGate`, `SourceSearch` and the rule for copied metadata directories. Since intact nodes may exchange addresses, that needs no operator.
 - Damage in one shard's journal gives up the open replicas of all shards.
 - Once, on saturated cores, a group had no leader for 60 s after a move of a member and a kill of all. Ten repetitions recovered, and the logs were not kept.
 - Once, SIGTERM handed the leadership to a member that had just restarted, and nothing was served for 18 s. Once, a flush took 30 s during rolling kills on overloaded cores.

@@ -6,4 +6,16 @@
 - **Rejected.** Tombstones on the nodes: the nodes that saw the deletion may be the lost ones.
 - **Test.** `UnprovenReplicaScenarioTest.staleReplicaOfADeletedFileDecidesNoRestoredLength`.
 - **Cost.** With a backup and two lost holders, each open log needs that command.
-- **Limit.** Two or three former members that all missed the deletion still decide. Only a file that its user has deleted is affected.
+
+## Several stale replicas still decided it
+
+Two former members and a lost host, or three former members, still counted as three answers. `formerMembersThatMissedADeletionDecideNoRestoredLength` failed in all three cases.
+
+| Option | Result |
+|---|---|
+| Count only the newest stamp, and still credit lost hosts | Rejected. Two members that leave at once have equal stamps, and look exactly like a live chain with one lost member. |
+| With an outdated source, require a seal or three open replicas with one stamp | Chosen. It is the rule that already applied beside a copy, and it replaces the special case of one replica. |
+
+- **Cost.** After the restore of an outdated source, each open log with a lost member or an unfinished chain change needs `recover-lease --longest`, which gives the length that the old rule chose.
+  `RestoreScenarioTest.recoveryWithoutASealWaitsUntilASilentMemberIsGivenUp` now asserts that wait and issues the command, and still requires every byte.
+- **Limit.** A deleted log of which no replica is left returns without its open block. The restore's report names it.

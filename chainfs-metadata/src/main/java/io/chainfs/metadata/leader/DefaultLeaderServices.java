@@ -114,7 +114,8 @@ final class DefaultLeaderServices implements LeaderServices {
     leases = new LeaseMonitor(runtime, leaseTimeout);
     recoveries = new LeaseRecoveryService(recoveryContext);
     NodeMirror mirror = new NodeMirror(runtime, registry, liveness);
-    replication = new ReplicationManager(runtime, registry, mirror, settings);
+    history = new HistoryVerifier(runtime, registry, historyConfirmed);
+    replication = new ReplicationManager(runtime, registry, mirror, settings, history::isConfirmed);
     recoveryLog = new PipelineRecoveryLog(runtime);
     WaitingNodes waitingNodes = new WaitingNodes(runtime);
     ClusterReporter reporter =
@@ -125,7 +126,6 @@ final class DefaultLeaderServices implements LeaderServices {
 
     HealthMonitor health = new HealthMonitor(runtime, registry, graph, settings);
     restoreGate = new RestoreGate(registry);
-    history = new HistoryVerifier(runtime, registry, historyConfirmed);
     SharedMachineValidator machines = new SharedMachineValidator(context, registry, liveness);
     MembershipService membership =
         new MembershipService(

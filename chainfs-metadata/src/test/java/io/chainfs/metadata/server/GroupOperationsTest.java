@@ -171,6 +171,29 @@ class GroupOperationsTest {
   }
 
   @Test
+  void copiedLogAwaitsANodeWhoseAddressAnotherHasTaken() throws IOException {
+    startGroup(1);
+    List<String> addresses = Stream.generate(MemberAddresses::findFreeAddress).limit(4).toList();
+    for (int index = 0; index < addresses.size(); index++) {
+      witnessed = registerNumberedNode(index, addresses.get(index));
+    }
+    restartOnCurrentCopy();
+    fixture.callLeader(
+        MembershipMethods.REGISTER_NODE,
+        createNumberedRegistration(1, addresses.get(0)).setBootId(2).setExpectedBootId(1).build());
+    registerNumberedNode(2, addresses.get(2));
+    registerNumberedNode(3, addresses.get(3));
+
+    // The address now names the other node, which an operator must not decommission.
+    assertThatThrownBy(() -> callWithDefaultRequest(AdminMethods.LIST_OPEN_FILES))
+        .hasMessageContaining("[storageId=1 (replaced at %s)]", addresses.get(0));
+
+    fixture.callLeader(
+        AdminMethods.DECOMMISSION_NODE, DecommissionNodeRequest.newBuilder().setNode("1").build());
+    assertThat(fixture.listRoot()).containsExactly("/first");
+  }
+
+  @Test
   void decommissionsReplaceTheMissingWitnesses() throws IOException {
     List<String> addresses = restartOnDiskSnapshotWithStaleNodes(2);
     assertThatThrownBy(() -> callWithDefaultRequest(AdminMethods.LIST_OPEN_FILES))

@@ -457,7 +457,11 @@ class RestoreScenarioTest extends Scenario {
     if (decommissioned) {
       decommissionNode(silentMember);
     } else {
+      // The first restore has outdated the backup, so the file may have been deleted since.
       cluster.restoreMetadata(backup, List.of(silentMember));
+      simulation.runFor(Duration.ofMinutes(1));
+      assertThat(getPendingReason()).contains("is undecided");
+      simulation.await(cluster.getDefaultClient().acceptLongestReplica(file.getPath()));
     }
 
     simulation.await(file.startLeaseRecovery());

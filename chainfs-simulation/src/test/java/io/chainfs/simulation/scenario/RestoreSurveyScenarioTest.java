@@ -110,7 +110,7 @@ class RestoreSurveyScenarioTest extends Scenario {
 
   private static List<String> listLostAddresses(StateView state) {
     return state.getNodes().stream()
-        .filter(NodeTable::isLostIfSilent)
+        .filter(node -> NodeTable.isLostIfSilent(node, state.getNodes()))
         .map(NodeRecord::getAddress)
         .toList();
   }

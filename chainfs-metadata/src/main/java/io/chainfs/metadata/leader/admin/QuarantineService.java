@@ -20,7 +20,6 @@ import io.chainfs.metadata.service.context.LeaderContext;
 import io.chainfs.metadata.service.runtime.RequestClass;
 import io.chainfs.metadata.state.StateView;
 import io.chainfs.metadata.state.block.Quarantine;
-import io.chainfs.metadata.state.node.NodeTable;
 import io.chainfs.protocol.AdminMethods;
 import io.chainfs.protocol.ChainFsException;
 import io.chainfs.protocol.Limits;
@@ -181,12 +180,13 @@ public final class QuarantineService {
       return CompletableFuture.completedFuture(null);
     }
     Stream<String> nodeProblems =
-        view.getNodes().stream()
-            .filter(node -> node.getRestoredReplicaId() != 0 && !NodeTable.isRetired(node))
+        registry.getNodes().stream()
+            .filter(node -> node.getRecord().getRestoredReplicaId() != 0)
+            .filter(node -> !registry.isRetired(node.getRecord()))
             .map(
                 node ->
                     "the replicas of %s have not been listed since the restore; start that node, or run 'chainfs admin decommission'"
-                        .formatted(node.getAddress()));
+                        .formatted(node.getName()));
     Stream<String> fileProblems =
         view.getOpenFiles().values().stream()
             .filter(

@@ -47,6 +47,7 @@ public final class HistoryVerifier {
   private final Set<Long> answeredStorageIds = new HashSet<>();
   private final Set<String> witnessHosts = new HashSet<>();
 
+  private volatile boolean confirmed;
   private CompletableFuture<Void> round = CompletableFuture.completedFuture(null);
 
   /** {@code historyConfirmed} lives as long as the process, so later leaderships do not wait. */
@@ -64,6 +65,11 @@ public final class HistoryVerifier {
     }
     removeRetiredNodes();
     tryConfirm();
+  }
+
+  /** Thread-safe. */
+  public boolean isConfirmed() {
+    return confirmed;
   }
 
   /** Completes once the nodes have confirmed the log, or fails with {@code UNAVAILABLE} for now. */
@@ -136,7 +142,7 @@ public final class HistoryVerifier {
   }
 
   private boolean tryConfirm() {
-    boolean confirmed = historyConfirmed.get() && silentStorageIds.isEmpty();
+    confirmed = historyConfirmed.get() && silentStorageIds.isEmpty();
     if (confirmed) {
       context.announceConfirmedLog();
     }
@@ -150,7 +156,7 @@ public final class HistoryVerifier {
     silentStorageIds.removeIf(
         storageId -> {
           Node node = registry.findNode(storageId);
-          return node == null || NodeTable.isRetired(node.getRecord());
+          return node == null || registry.isRetired(node.getRecord());
         });
   }
 
@@ -189,7 +195,7 @@ public final class HistoryVerifier {
         listUnansweredNodes().stream()
             // Another node's start at the same address replaces a node without an operator.
             .filter(
-                node -> !NodeTable.isRetired(node.getRecord().toBuilder().clearReplaced().build()))
+                node -> !registry.isRetired(node.getRecord().toBuilder().clearReplaced().build()))
             .map(Node::getHost)
             .filter(host -> !witnessHosts.contains(host))
             .collect(Collectors.toSet());
@@ -219,7 +225,7 @@ public final class HistoryVerifier {
 
   private boolean areRestoredNodesRetired() {
     return awaitsFirstRegistration()
-        && registry.getNodes().stream().allMatch(node -> NodeTable.isRetired(node.getRecord()));
+        && registry.getNodes().stream().allMatch(node -> registry.isRetired(node.getRecord()));
   }
 
   private void queryNode(Node node) {
@@ -259,7 +265,7 @@ public final class HistoryVerifier {
                   silentStorageIds.size(),
                   listSilentNodes().stream()
                       .limit(MAX_QUERIED_NODE_COUNT)
-                      .map(Node::getAddress)
+                      .map(Node::getName)
                       .toList(),
                   canDecommissionSilentNodes()
                       ? "'chainfs admin decommission' for each, or "
@@ -273,7 +279,7 @@ public final class HistoryVerifier {
                   witnessHosts.size(),
                   listUnansweredNodes().stream()
                       .limit(MAX_QUERIED_NODE_COUNT)
-                      .map(Node::getAddress)
+                      .map(Node::getName)
                       .toList()));
     }
     return new ChainFsException(

@@ -219,6 +219,13 @@ public final class Node implements NodeView {
     recentBytes /= 2;
   }
 
+  /** Returns what names this node in a command. A replaced node's address names its successor. */
+  public String getName() {
+    return record.getReplaced()
+        ? "storageId=%d (replaced at %s)".formatted(getStorageId(), getAddress())
+        : getAddress();
+  }
+
   @Override
   public String toString() {
     return "%s (storageId=%d)".formatted(getAddress(), getStorageId());

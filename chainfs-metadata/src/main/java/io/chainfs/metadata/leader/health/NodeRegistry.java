@@ -104,6 +104,14 @@ public final class NodeRegistry implements NodeSet<Node> {
                     && other.hasSpace(defaultBlockSize));
   }
 
+  public boolean isRetired(NodeRecord node) {
+    return NodeTable.isRetired(node, runtime.getView().getNodes());
+  }
+
+  public boolean isLostIfSilent(NodeRecord node) {
+    return NodeTable.isLostIfSilent(node, runtime.getView().getNodes());
+  }
+
   /** Returns whether a decommissioning node is empty. It may be stopped, so it gets no replica. */
   public boolean isVacated(Node node) {
     return node.record.getDecommissioning()
@@ -196,7 +204,7 @@ public final class NodeRegistry implements NodeSet<Node> {
   private boolean isLostWithUnknownReplicas(Node node) {
     return isVacated(node)
         && NodeTable.hasMissedRestore(node.record)
-        && NodeTable.isLostIfSilent(node.record)
+        && isLostIfSilent(node.record)
         && node.record.getDecommissioningRestored();
   }
 

@@ -68,7 +68,7 @@ record MemberQueries(RecoveryContext context) {
   String describeMember(ReplicaRecord replica) {
     Node node = context.registry().getNode(replica);
     if (node.getRecord().getReplaced()) {
-      return "storageId=%d (replaced at %s)".formatted(node.getStorageId(), node.getAddress());
+      return node.getName();
     }
     String status =
         replica.getState() == ReplicaState.REPLICA_VALID ? "no response" : "replica unavailable";

@@ -78,7 +78,7 @@ record LastReplicaVerifier(
     long otherLostHostCount =
         registry.getNodes().stream()
             .map(Node::getRecord)
-            .filter(node -> NodeTable.needsRegistration(node) && NodeTable.isLostIfSilent(node))
+            .filter(node -> NodeTable.needsRegistration(node) && registry.isLostIfSilent(node))
             .map(NodeRecord::getHost)
             .filter(host -> !host.equals(change.request().getHost()))
             .distinct()
@@ -89,7 +89,7 @@ record LastReplicaVerifier(
                 node ->
                     node.getRestoredReplicaId() != 0
                         && NodeTable.needsRegistration(node)
-                        && !NodeTable.isRetired(node));
+                        && !registry.isRetired(node));
     return awaited && change.isDataMissing() && otherLostHostCount >= Limits.REPLICA_COUNT - 1
         ? CompletableFuture.failedFuture(
             new ChainFsException(

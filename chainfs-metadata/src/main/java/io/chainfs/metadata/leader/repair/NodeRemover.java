@@ -13,6 +13,7 @@ import io.chainfs.metadata.state.replica.ReplicaIndex.DeletionBatch;
 import io.chainfs.metadata.state.store.FeatureLevel;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 
 /**
  * Removes the records of dead nodes that are replaced or decommissioned. If such a node returns, it
@@ -24,9 +25,16 @@ final class NodeRemover {
   private final JobRuntime runtime;
   private final NodeStatusTable nodes;
   private final ReplicaUpdateSender updateSender;
+  private final BooleanSupplier logConfirmed;
   private boolean proposing;
 
-  NodeRemover(JobRuntime runtime, NodeStatusTable nodes, ReplicaUpdateSender updateSender) {
+  /** Until {@code logConfirmed}, any node may be the witness of entries that the log lacks. */
+  NodeRemover(
+      JobRuntime runtime,
+      NodeStatusTable nodes,
+      ReplicaUpdateSender updateSender,
+      BooleanSupplier logConfirmed) {
+    this.logConfirmed = logConfirmed;
     this.runtime = runtime;
     this.nodes = nodes;
     this.updateSender = updateSender;
@@ -36,7 +44,7 @@ final class NodeRemover {
     runtime.schedulePeriodic(
         Duration.ofMillis(500),
         () -> {
-          if (!proposing) {
+          if (!proposing && logConfirmed.getAsBoolean()) {
             nodes.getNodes().stream()
                 .filter(this::isRemovable)
                 .findFirst()

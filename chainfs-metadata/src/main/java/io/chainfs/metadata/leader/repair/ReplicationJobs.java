@@ -7,6 +7,7 @@ import io.chainfs.metadata.leader.node.NodeStatus;
 import io.chainfs.metadata.leader.node.NodeStatusTable;
 import io.chainfs.metadata.leader.placement.NodeSelector;
 import io.chainfs.metadata.leader.runtime.JobRuntime;
+import java.util.function.BooleanSupplier;
 
 /** Starts the jobs that keep every sealed block on three healthy nodes, on the management loop. */
 final class ReplicationJobs {
@@ -14,7 +15,8 @@ final class ReplicationJobs {
   final NodeScanner scanner;
   final RepairScheduler scheduler;
 
-  ReplicationJobs(JobRuntime runtime, NodeMirror mirror, Settings settings) {
+  ReplicationJobs(
+      JobRuntime runtime, NodeMirror mirror, Settings settings, BooleanSupplier logConfirmed) {
     NodeStatusTable nodes = mirror.getStatuses();
     NodeClient nodeClient = new NodeClient(runtime, nodes, mirror::suspectNode);
     NodeSelector<NodeStatus> selector = new NodeSelector<>(runtime.getRandom(), nodes);
@@ -32,6 +34,6 @@ final class ReplicationJobs {
     new PlacementScanner(runtime, nodes, scanner, scheduler).start();
     new Rebalancer(runtime, nodes, selector, copier, scheduler, settings).start();
     new QuarantineScanner(runtime, nodes, nodeClient, updateSender, settings).start();
-    new NodeRemover(runtime, nodes, updateSender).start();
+    new NodeRemover(runtime, nodes, updateSender, logConfirmed).start();
   }
 }

@@ -13,6 +13,7 @@ import io.chainfs.protocol.message.RepairStatus;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -24,12 +25,19 @@ public final class ReplicationManager {
   private volatile @Nullable ReplicationJobs jobs;
 
   public ReplicationManager(
-      LeaderRuntime runtime, NodeRegistry registry, NodeMirror mirror, Settings settings) {
+      LeaderRuntime runtime,
+      NodeRegistry registry,
+      NodeMirror mirror,
+      Settings settings,
+      BooleanSupplier logConfirmed) {
     this.runtime = runtime;
     this.registry = registry;
     repairDelayMillis = settings.get(LeaderSettings.REPAIR_DELAY).toMillis();
     runtime.submitToManagement(
-        () -> jobs = new ReplicationJobs(runtime.getManagementRuntime(), mirror, settings));
+        () ->
+            jobs =
+                new ReplicationJobs(
+                    runtime.getManagementRuntime(), mirror, settings, logConfirmed));
   }
 
   public void registerHandlers() {

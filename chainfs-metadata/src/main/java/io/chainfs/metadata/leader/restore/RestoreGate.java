@@ -31,7 +31,7 @@ public final class RestoreGate {
     List<Node> awaitedNodes =
         registry.getNodes().stream()
             .filter(node -> NodeTable.needsRegistration(node.getRecord()))
-            .filter(node -> !NodeTable.isRetired(node.getRecord()))
+            .filter(node -> !registry.isRetired(node.getRecord()))
             .toList();
     waiting = !awaitedNodes.isEmpty();
     return waiting
@@ -44,7 +44,7 @@ public final class RestoreGate {
     Set<String> lostHosts =
         registry.getNodes().stream()
             .map(Node::getRecord)
-            .filter(other -> NodeTable.needsRegistration(other) && NodeTable.isLostIfSilent(other))
+            .filter(other -> NodeTable.needsRegistration(other) && registry.isLostIfSilent(other))
             .map(NodeRecord::getHost)
             .collect(Collectors.toSet());
     if (waiting
@@ -64,6 +64,6 @@ public final class RestoreGate {
         "the restore waits for nodeCount=%d storage nodes, such as %s; start them, check 'chainfs admin nodes' for changed directories, or stop them and run 'chainfs admin decommission'"
             .formatted(
                 nodes.size(),
-                nodes.stream().limit(MAX_NAMED_NODE_COUNT).map(Node::getAddress).toList()));
+                nodes.stream().limit(MAX_NAMED_NODE_COUNT).map(Node::getName).toList()));
   }
 }

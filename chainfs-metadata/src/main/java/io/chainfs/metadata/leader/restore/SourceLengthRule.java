@@ -17,9 +17,10 @@ import java.util.stream.LongStream;
  * <p>A finished copy by an earlier restore has the length that was decided or accepted then. It is
  * the only evidence after a purge, and yields to the original's seal.
  *
- * <p>Beside a copy, or with three lost hosts, the seals may exist no more or be unreachable. Only
- * three open replicas with the same stamp then prove that the block has none, because each rebuild
- * and each lease recovery raises the stamp of at least one member of the preceding pipeline.
+ * <p>Beside a copy, with three lost hosts, or if the file may have been deleted since an outdated
+ * source, the seals may exist no more or be unreachable. Only three open replicas with the same
+ * stamp then prove that the block has none, because each rebuild and each lease recovery raises the
+ * stamp of at least one member of the preceding pipeline.
  */
 final class SourceLengthRule {
   private SourceLengthRule() {}
@@ -59,12 +60,10 @@ final class SourceLengthRule {
         evidence.replicas().stream().anyMatch(replica -> replica.isCopy() && replica.isFinished());
     // On fewer hosts, the candidates may be the stale remainder of a deleted or purged block.
     long hostCount =
-        complete && !purgePossible
+        complete && !purgePossible && !evidence.sourceOutdated()
             ? countHosts(candidates) + evidence.lostHostCount()
             : countHosts(newestReplicas);
-    // A single replica may also be a former member's, which has missed the file's deletion.
-    if (hostCount < Limits.REPLICA_COUNT
-        || (evidence.sourceOutdated() && countHosts(candidates) == 1)) {
+    if (hostCount < Limits.REPLICA_COUNT) {
       return OptionalLong.empty();
     }
     // A longer replica with a lower stamp has either flushed bytes that an unfinished copy lacks,

@@ -80,13 +80,13 @@ public final class SourceSearch {
   private CompletableFuture<SourceEvidence> surveyNodes(SurveyNodeRequest request) {
     List<Node> silentNodes = registry.getNodes().stream().filter(SourceSearch::isSilent).toList();
     List<Node> awaitedNodes =
-        silentNodes.stream().filter(node -> !NodeTable.isRetired(node.getRecord())).toList();
+        silentNodes.stream().filter(node -> !registry.isRetired(node.getRecord())).toList();
     if (!awaitedNodes.isEmpty()) {
       return CompletableFuture.failedFuture(RestoreGate.createWaitError(awaitedNodes));
     }
     long lostHostCount =
         silentNodes.stream()
-            .filter(node -> NodeTable.isLostIfSilent(node.getRecord()))
+            .filter(node -> registry.isLostIfSilent(node.getRecord()))
             .map(Node::getHost)
             .distinct()
             .count();

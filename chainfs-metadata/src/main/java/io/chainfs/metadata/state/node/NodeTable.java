@@ -190,16 +190,25 @@ public final class NodeTable {
     return node.getBootId() == 0;
   }
 
-  /** Returns whether an operator's action declares that the node is gone if it is silent. */
-  public static boolean isRetired(NodeRecord node) {
-    return node.getReplaced()
+  /**
+   * Returns whether an operator's action declares that the node is gone if it is silent. The loss
+   * of its address alone does not, because intact nodes may exchange their addresses.
+   */
+  public static boolean isRetired(NodeRecord node, Collection<NodeRecord> nodes) {
+    return (node.getReplaced() && nodes.stream().anyMatch(other -> isSuccessor(other, node)))
         || (node.getDecommissioning() && !node.getDecommissioningRestored())
         || getAbsence(node) != NodeAbsence.ABSENCE_NONE;
   }
 
   /** Returns whether the node is retired, and may have taken replicas with it. */
-  public static boolean isLostIfSilent(NodeRecord node) {
-    return isRetired(node) && getAbsence(node) != NodeAbsence.ABSENCE_RETIRED;
+  public static boolean isLostIfSilent(NodeRecord node, Collection<NodeRecord> nodes) {
+    return isRetired(node, nodes) && getAbsence(node) != NodeAbsence.ABSENCE_RETIRED;
+  }
+
+  /** Returns whether an operator has accepted {@code other} at the address of {@code node}. */
+  private static boolean isSuccessor(NodeRecord other, NodeRecord node) {
+    return other.getAddress().equals(node.getAddress())
+        && other.getPredecessorStorageIdsList().contains(node.getStorageId());
   }
 
   /** Returns whether the node has been silent since before the latest restore. */
