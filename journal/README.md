@@ -32,6 +32,7 @@ One file for each design decision, and one in [bugs](bugs) for each class of bug
 - [Sending a log's packets to all three members](fan-out.md)
 - [Fault test](fault-test.md)
 - [Feature levels and old programs](feature-levels.md)
+- [Bounding the backlog of small files](finalization-backlog.md)
 - [The flush path at 2,000 writers](flush-path.md)
 - [Garbage collection](garbage-collection.md)
 - [The gateway's CPU time per flush](gateway-cpu.md)
@@ -328,6 +329,7 @@ One file for each design decision, and one in [bugs](bugs) for each class of bug
 - [A slow source held a lease recovery](bugs/slow-lease-recovery-source.md)
 - [A rebuild kept a slow target](bugs/slow-rebuild-target.md)
 - [A slow source delayed repair](bugs/slow-repair-source.md)
+- [A job of small files stopped every log](bugs/small-files-stop-logs.md)
 - [Small logs after large ones exhausted direct memory](bugs/small-logs-exhaust-memory.md)
 - [Smaller wrong reports from the record](bugs/smaller-wrong-reports.md)
 - [The snapshot scrubber verified the page cache](bugs/snapshot-scrubber-reads-page-cache.md)

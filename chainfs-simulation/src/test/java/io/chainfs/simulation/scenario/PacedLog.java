@@ -9,11 +9,14 @@ import io.chainfs.transport.simulation.Simulation;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Queue;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BinaryOperator;
 
 /**
  * A log that writes and flushes a record every 5 ms without waiting for earlier flushes. It skips
@@ -35,6 +38,7 @@ final class PacedLog {
   private final String path;
   private final FileWriter writer;
   private final List<Duration> latencies = new ArrayList<>();
+  private final Queue<Long> pendingStartNanos = new ArrayDeque<>();
   private int recordBytes;
   private long flushedLength;
   private long intervalStartLength;
@@ -65,6 +69,14 @@ final class PacedLog {
     return latencies;
   }
 
+  /** Returns the longest latency of the interval, or the age of a flush that has not succeeded. */
+  Duration getLongestStall() {
+    Duration pendingAge =
+        Duration.ofNanos(
+            pendingStartNanos.isEmpty() ? 0 : simulation.nanoTime() - pendingStartNanos.element());
+    return latencies.stream().reduce(pendingAge, BinaryOperator.maxBy(Duration::compareTo));
+  }
+
   CompletableFuture<Long> startClose() {
     recordBytes = 0;
     return writer.close();
@@ -92,10 +104,12 @@ final class PacedLog {
       throw new UncheckedIOException(e);
     }
     long startNanos = simulation.nanoTime();
+    pendingStartNanos.add(startNanos);
     writer
         .flush()
         .thenAccept(
             length -> {
+              pendingStartNanos.remove();
               flushedLength = length;
               latencies.add(Duration.ofNanos(simulation.nanoTime() - startNanos));
             });

@@ -20,6 +20,8 @@ import io.chainfs.transport.chain.ChainLink;
 import io.chainfs.transport.chain.ChainLinkPool;
 import io.netty.buffer.ByteBuf;
 import java.util.List;
+import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -61,6 +63,9 @@ final class ChainStream implements ChainLink.StreamListener, ActiveReplica.Appen
   private boolean unflushed;
   private boolean keepalive;
   private boolean ended;
+
+  /** Whether the store delays this stream's new replica. It then gets no ack and no credit. */
+  private boolean replicaDelayed;
 
   private long ackedLength = AckFrames.NOT_ACKED;
   private long windowStart;
@@ -106,7 +111,44 @@ final class ChainStream implements ChainLink.StreamListener, ActiveReplica.Appen
   void start(OpenStream request, ReplicaCopier copier) {
     active.setAppender(this);
     attachLinks(request);
+    if (pipeline.getCommittedStamp() == 0) {
+      requestReplicaAdmission(request.getClientId());
+    }
     appender.start(request.getPipeline(), copier);
+  }
+
+  /** Only a block's first pipeline waits for this, so a chain change never does. */
+  private void requestReplicaAdmission(long clientId) {
+    CompletableFuture<Void> admission =
+        active
+            .getReplica()
+            .requestAdmission(unflushed ? OptionalLong.empty() : OptionalLong.of(clientId));
+    if (!admission.isDone()) {
+      replicaDelayed = true;
+      requestAck();
+      admission.whenComplete(context.loop().guardCallback((unused, error) -> endReplicaDelay()));
+    }
+  }
+
+  private void endReplicaDelay() {
+    replicaDelayed = false;
+    if (!ended) {
+      requestAck();
+      updateAckedLength();
+    }
+  }
+
+  /**
+   * A new block that a member gives no credit waits for data disks. Its early bytes must not make
+   * the logs' budget or the flush latency look overloaded.
+   */
+  private void discountDelayedBytes() {
+    if (ackedLength == AckFrames.NOT_ACKED
+        && pipeline.getCommittedStamp() == 0
+        && (replicaDelayed || downstreamSendLimit == 0)) {
+      window.discountUnackedBytes();
+      flushTimer.cancelSample();
+    }
   }
 
   /** Returns whether {@code request} comes from this stream's sender, at the stream's offset. */
@@ -180,6 +222,7 @@ final class ChainStream implements ChainLink.StreamListener, ActiveReplica.Appen
       creditExhaustedNanos = context.loop().nanoTime();
     }
     window.recordReceipt(appender.getReceivedLength());
+    discountDelayedBytes();
     startTicking();
   }
 
@@ -197,6 +240,7 @@ final class ChainStream implements ChainLink.StreamListener, ActiveReplica.Appen
     downstreamSendLimit = limit;
     downstreamFlags = flags;
     downstreamTimings = timings;
+    discountDelayedBytes();
     updateAckedLength();
     replicatedLength.forwardLength(downstream, flags);
   }
@@ -260,7 +304,7 @@ final class ChainStream implements ChainLink.StreamListener, ActiveReplica.Appen
   /** The visible length must rise before the ack leaves, so that readers see every flush. */
   void updateAckedLength() {
     long length = Math.min(appender.getDurableLength(), downstreamAckedLength);
-    if (length <= ackedLength) {
+    if (length <= ackedLength || replicaDelayed) {
       return;
     }
     checkAck(length);
@@ -325,7 +369,7 @@ final class ChainStream implements ChainLink.StreamListener, ActiveReplica.Appen
 
   void writeAck(ByteBuf frame) {
     ackQueued = false;
-    setCreditWithheld(!ended && active.getReplica().isSaturated(bulk));
+    setCreditWithheld(!ended && (replicaDelayed || active.getReplica().isSaturated(bulk)));
     sendLimit = Math.min(creditWithheld ? windowStart : window.grantCredit(), downstreamSendLimit);
     highestSendLimit = Math.max(highestSendLimit, sendLimit);
     if (creditExhaustedNanos != 0 && sendLimit > appender.getReceivedLength()) {

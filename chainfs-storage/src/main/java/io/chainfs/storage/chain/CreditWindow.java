@@ -133,6 +133,11 @@ final class CreditWindow {
   /** Must be the last call that changes the window. */
   void release() {
     allocator.addWindowCount(-1);
+    discountUnackedBytes();
+  }
+
+  /** Removes the received bytes from the budget, without a sample of the rate or the latency. */
+  void discountUnackedBytes() {
     allocator.getBudget().addUnackedBytes(-getUnackedBytes());
     ackedLength = receivedLength;
     changeState(State.IDLE);

@@ -36,6 +36,10 @@ final class FlushTimer {
     creditExhausted = false;
   }
 
+  void cancelSample() {
+    sampledLength = 0;
+  }
+
   void recordExhaustedCredit() {
     creditExhausted = true;
   }

@@ -11,6 +11,7 @@ import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.time.Duration;
 import java.util.Comparator;
+import java.util.OptionalLong;
 import java.util.PriorityQueue;
 import java.util.Queue;
 
@@ -89,9 +90,16 @@ public final class ReplicaCopier {
             REPAIR_READ_TIMEOUT,
             byteCount -> repairPacer.reserveBandwidth(purpose, byteCount),
             logged);
-    return queue.add(
-        new ReplicaCopy(loop, sources, task, policy),
-        purpose == CopyPurpose.COPY_URGENT_REPAIR ? URGENT_RANK : 0);
+    ReplicaCopy copy = new ReplicaCopy(loop, sources, task, policy);
+    if (purpose == CopyPurpose.COPY_STANDBY) {
+      return queue.add(copy, /* rank= */ 0);
+    }
+    // Each kind of repair uses the backlog's reserve like one client, so no job starves it.
+    long rank = purpose == CopyPurpose.COPY_URGENT_REPAIR ? URGENT_RANK : 0;
+    task.replica()
+        .requestAdmission(OptionalLong.of(purpose.getNumber()))
+        .thenRun(() -> queue.add(copy, rank));
+    return copy;
   }
 
   private record WaitingCopy(long rank, long sequence, ReplicaCopy copy) {}

@@ -3,6 +3,7 @@ package io.chainfs.storage.replica;
 import io.chainfs.protocol.ChainFsException;
 import io.chainfs.storage.volume.WorkClass;
 import io.netty.buffer.ByteBuf;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -98,6 +99,14 @@ public interface Replica {
    * because the log or this replica's data disk is behind. Appends are still accepted.
    */
   boolean isSaturated(boolean unlogged);
+
+  /**
+   * Completes when the {@link FinalizationBacklog} can take this new replica, and never fails.
+   * Until then, its writer should be kept from finishing it. Appends are still accepted.
+   *
+   * @param reserveClientId the client to charge, if the replica may use the backlog's reserve
+   */
+  CompletableFuture<Void> requestAdmission(OptionalLong reserveClientId);
 
   /** Completes when the creation, the stamp and all bytes appended so far are durable. */
   CompletableFuture<Void> sync();

@@ -10,6 +10,7 @@ import io.chainfs.storage.volume.WorkClass;
 import io.netty.buffer.ByteBuf;
 import java.io.EOFException;
 import java.io.IOException;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -41,6 +42,8 @@ public final class StoredReplica implements Replica {
         throws ChainFsException;
 
     boolean isLogSaturated();
+
+    CompletableFuture<Void> requestAdmission(ReplicaWriter writer, OptionalLong reserveClientId);
 
     void startRead(StoredReplica replica, ReplicaRead.Request request);
 
@@ -325,6 +328,13 @@ public final class StoredReplica implements Replica {
     boolean needsFile =
         (unlogged && writer.acceptsUnloggedAppend()) || writer.getUnloggedBytes() > 0;
     return partition.isSaturated(needsFile) || (!needsFile && owner.isLogSaturated());
+  }
+
+  @Override
+  public CompletableFuture<Void> requestAdmission(OptionalLong reserveClientId) {
+    return writer == null || writer.isRetired()
+        ? CompletableFuture.completedFuture(null)
+        : owner.requestAdmission(writer, reserveClientId);
   }
 
   @Override

@@ -6,6 +6,7 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 
 /**
@@ -14,6 +15,9 @@ import java.util.function.LongSupplier;
 public final class UnfinalizedReplicas {
   /** The headroom in a shard's direct memory holds this many pages beside a smaller cache. */
   private static final int MIN_OPEN_REPLICA_LIMIT = 2048;
+
+  /** Bounds the checkpoint's size, and the time for which a rewrite queues behind small files. */
+  private static final int MAX_SEALED_REPLICA_LIMIT = 16_384;
 
   private final LongSupplier clock;
   private final long cacheBytes;
@@ -24,6 +28,7 @@ public final class UnfinalizedReplicas {
   /** In the order of sealing. */
   private final Map<ReplicaWriter, Long> sealNanosByWriter = new LinkedHashMap<>();
 
+  private Consumer<ReplicaWriter> retirementListener = writer -> {};
   private long loggedBytes;
   private long cachedBytes;
 
@@ -49,6 +54,12 @@ public final class UnfinalizedReplicas {
 
   void removeSealed(ReplicaWriter writer) {
     sealNanosByWriter.remove(writer);
+    retirementListener.accept(writer);
+  }
+
+  /** The listener learns of each replica whose file will receive no more writes. */
+  void setRetirementListener(Consumer<ReplicaWriter> listener) {
+    retirementListener = listener;
   }
 
   void addBytes(int loggedDelta, int cachedDelta) {
@@ -71,6 +82,11 @@ public final class UnfinalizedReplicas {
   /** Each open replica can keep a page for its partial last chunk, which no eviction frees. */
   public long getOpenReplicaLimit() {
     return Math.max(MIN_OPEN_REPLICA_LIMIT, cacheBytes / PagePool.PAGE_BYTES);
+  }
+
+  /** A sealed replica keeps that page until its file is written. */
+  public int getSealedReplicaLimit() {
+    return (int) Math.min(MAX_SEALED_REPLICA_LIMIT, getOpenReplicaLimit() / 2);
   }
 
   public boolean isOpenReplicaLimitReached() {

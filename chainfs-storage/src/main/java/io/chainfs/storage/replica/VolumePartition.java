@@ -32,7 +32,7 @@ public final class VolumePartition {
     this.signal = signal;
     // A volume that refuses appends must not make their streams wait instead.
     unloggedBudget = () -> unloggedBytes >= maxUnloggedBytes && acceptsBytes(1);
-    logBudget = () -> logOverLimit.getAsBoolean() && writeQueue.hasRewrites() && acceptsBytes(1);
+    logBudget = () -> logOverLimit.getAsBoolean() && isAwaitingRewrites();
   }
 
   public Volume getVolume() {
@@ -61,6 +61,11 @@ public final class VolumePartition {
             ErrorCode.DISK_FAILED,
             "data directory %s does not complete writes".formatted(volume.getDisk().getName()))
         : volume.createNoSpaceError();
+  }
+
+  /** Returns whether the volume is behind with rewrites, and not refusing appends. */
+  boolean isAwaitingRewrites() {
+    return writeQueue.hasRewrites() && acceptsBytes(1);
   }
 
   boolean isSaturated(boolean unlogged) {

@@ -15,6 +15,7 @@ import io.chainfs.storage.log.Checkpointer;
 import io.chainfs.storage.log.LogReplay;
 import io.chainfs.storage.log.RecordHandler;
 import io.chainfs.storage.log.SegmentedLog;
+import io.chainfs.storage.replica.FinalizationBacklog;
 import io.chainfs.storage.replica.NodeState;
 import io.chainfs.storage.replica.Replica;
 import io.chainfs.storage.replica.ReplicaIndex;
@@ -38,6 +39,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -68,6 +70,7 @@ final class ShardStore implements ReplicaStore, SegmentedLog.Listener, StoredRep
   private final UnfinalizedReplicas unfinalized;
   private final JournalBudget journalBudget;
   private final Compactor compactor;
+  private final FinalizationBacklog backlog;
   private final ReplicaReader reader;
   private final ReplicaIndex index;
   private final SaturationSignal signal;
@@ -131,6 +134,7 @@ final class ShardStore implements ReplicaStore, SegmentedLog.Listener, StoredRep
             new Relocator(loop, logVolume, journalBudget),
             journalBudget,
             settings.get(StoreSettings.REWRITE_DELAY));
+    backlog = new FinalizationBacklog(loop, unfinalized, compactor::isNearlyFull, meters);
     reader =
         new ReplicaReader(
             loop, allocator, logVolume, storageId, settings.get(StoreSettings.CACHE_BYPASS));
@@ -243,6 +247,7 @@ final class ShardStore implements ReplicaStore, SegmentedLog.Listener, StoredRep
       logVolume.refreshSpace(loop);
     }
     compactor.runCompaction();
+    backlog.admitReplicas();
     if (compactor.isOverLimit()) {
       log.recordStall();
     }
@@ -428,7 +433,7 @@ final class ShardStore implements ReplicaStore, SegmentedLog.Listener, StoredRep
 
   @Override
   public boolean isLogNearlyFull() {
-    return compactor.isUrgent();
+    return compactor.isNearlyFull();
   }
 
   @Override
@@ -512,6 +517,12 @@ final class ShardStore implements ReplicaStore, SegmentedLog.Listener, StoredRep
       index.requestFileMove(writer, byteCount);
       throw partition.createRefusal();
     }
+  }
+
+  @Override
+  public CompletableFuture<Void> requestAdmission(
+      ReplicaWriter writer, OptionalLong reserveClientId) {
+    return backlog.requestAdmission(writer, reserveClientId);
   }
 
   private void requireLogSpace() throws ChainFsException {

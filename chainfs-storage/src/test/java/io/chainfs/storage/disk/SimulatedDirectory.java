@@ -45,6 +45,9 @@ final class SimulatedDirectory implements Directory {
   int maxFileCount = Integer.MAX_VALUE;
   boolean copyOnWrite;
 
+  /** Set only while a task runs on a device with a timing. */
+  SimulatedDevice device;
+
   String deviceId;
   private final RandomGenerator random;
   private final Map<String, SimulatedFile> durableFiles = new TreeMap<>();
@@ -124,6 +127,7 @@ final class SimulatedDirectory implements Directory {
   @Override
   public void sync() throws IOException {
     beginOperation();
+    awaitSync();
     applyChanges();
   }
 
@@ -164,6 +168,18 @@ final class SimulatedDirectory implements Directory {
     applyChanges();
     files.remove(name);
     durableFiles.remove(name);
+  }
+
+  private void awaitTransfer(long byteCount) {
+    if (device != null) {
+      device.transferBytes(byteCount);
+    }
+  }
+
+  private void awaitSync() {
+    if (device != null) {
+      device.sync();
+    }
   }
 
   private void applyChanges() {
@@ -247,6 +263,7 @@ final class SimulatedDirectory implements Directory {
         throw new IOException("Input/output error");
       }
       readCount++;
+      awaitTransfer(destination.remaining());
       file.read(position, destination);
     }
 
@@ -261,6 +278,7 @@ final class SimulatedDirectory implements Directory {
         }
         requireSpace(copyOnWrite ? length : (long) next + length - file.getSize());
         writtenBytes += length;
+        awaitTransfer(length);
         file.write(next, source);
         next += length;
       }
@@ -276,6 +294,7 @@ final class SimulatedDirectory implements Directory {
     public void sync() throws IOException {
       beginOperation();
       syncCount++;
+      awaitSync();
       if (failingSync != null && failingSync.test(name)) {
         failingSync = null;
         file.dropDirtySectors(random.nextBoolean());

@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
@@ -61,6 +62,7 @@ public final class SimulatedDisk implements Disk {
   private Duration addedLatency = Duration.ZERO;
   private long maxOutlierNanos = 10 * MAX_LATENCY_NANOS;
   private BandwidthLimit writeBandwidth;
+  private SimulatedDevice device;
   private boolean writesBlocked;
   private boolean readsBlocked;
   private long allocatedBufferBytes;
@@ -112,16 +114,28 @@ public final class SimulatedDisk implements Disk {
         () -> {
           scheduledTasks.remove(task);
           long previousWrittenBytes = getWrittenBytes();
-          IOException error = runTask(task);
+          AtomicReference<IOException> error = new AtomicReference<>();
+          Duration duration = runOnDevice(() -> error.set(runTask(task)));
           scheduleStep(
               loop,
-              reserveBandwidth(loop, getWrittenBytes() - previousWrittenBytes),
+              duration.plus(reserveBandwidth(loop, getWrittenBytes() - previousWrittenBytes)),
               () -> {
                 pendingTaskCount--;
-                task.complete(error);
+                task.complete(error.get());
                 closeIfIdle();
               });
         });
+  }
+
+  private Duration runOnDevice(Runnable task) {
+    if (device == null) {
+      task.run();
+      return Duration.ZERO;
+    }
+    directory.device = device;
+    Duration duration = device.runTask(task);
+    directory.device = null;
+    return duration;
   }
 
   private Duration reserveBandwidth(EventLoop loop, long byteCount) {
@@ -257,6 +271,11 @@ public final class SimulatedDisk implements Disk {
   /** Limits writes until the process ends. A rate of 0 removes the limit. */
   public void setWriteBandwidth(long bytesPerSecond) {
     writeBandwidth = bytesPerSecond == 0 ? null : new BandwidthLimit(bytesPerSecond);
+  }
+
+  /** Makes each operation take the time that {@code device} needs. It outlasts the process. */
+  public void setDevice(SimulatedDevice device) {
+    this.device = device;
   }
 
   public void setAddedLatency(Duration addedLatency) {

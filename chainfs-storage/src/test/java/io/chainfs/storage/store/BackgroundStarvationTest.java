@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.chainfs.protocol.ChainFsException;
 import io.chainfs.protocol.message.ErrorCode;
 import io.chainfs.storage.replica.Replica;
-import io.chainfs.testing.ExpectedFailure;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
 
@@ -14,7 +13,6 @@ class BackgroundStarvationTest {
   private static final String SCRUBBED_BYTES = "chainfs.storage.scrubbed.bytes";
 
   @Test
-  @ExpectedFailure("the log waits for the backlog of small files")
   void backlogOfSmallFilesDoesNotStopALog() throws ChainFsException {
     StoreFixture fixture = createFixture(1).startStore();
     fixture.getDataDisk().setAddedLatency(Duration.ofMillis(100));

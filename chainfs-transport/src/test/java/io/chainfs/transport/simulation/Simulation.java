@@ -93,6 +93,25 @@ public final class Simulation {
     return event;
   }
 
+  /**
+   * Runs a task of a thread that may call {@link #blockTask}, and returns its duration. The clock
+   * then returns to the start, so the task must schedule nothing.
+   */
+  public Duration runBlockingTask(Runnable task) {
+    long startNanos = nowNanos;
+    try {
+      task.run();
+      return Duration.ofNanos(nowNanos - startNanos);
+    } finally {
+      nowNanos = startNanos;
+    }
+  }
+
+  /** Advances the clock inside {@link #runBlockingTask}. */
+  public void blockTask(long durationNanos) {
+    nowNanos += durationNanos;
+  }
+
   public void runFor(Duration duration) {
     tryRunUntil(() -> false, duration);
   }
