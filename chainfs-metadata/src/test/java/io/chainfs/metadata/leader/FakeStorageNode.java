@@ -70,6 +70,7 @@ final class FakeStorageNode {
   final Set<FakeStorageNode> unreachablePeers = new HashSet<>();
   LongSupplier queueMicros = () -> 0;
   int tailStreamCount;
+  FollowReplicaResponse.State standbyState = FollowReplicaResponse.State.BULK;
   long networkDelayMicros;
   LongSupplier retransmissionMicros = () -> 0;
   long writtenBytesPerHeartbeat;
@@ -128,9 +129,7 @@ final class FakeStorageNode {
         StorageMethods.FOLLOW_REPLICA,
         (peer, request) ->
             CompletableFuture.completedFuture(
-                FollowReplicaResponse.newBuilder()
-                    .setState(FollowReplicaResponse.State.BULK)
-                    .build()));
+                FollowReplicaResponse.newBuilder().setState(standbyState).build()));
     server.register(StorageMethods.FENCE_REPLICA, (peer, request) -> fenceReplica(request));
     server.register(StorageMethods.COPY_REPLICA, (peer, request) -> copyReplica(request));
     server.register(StorageMethods.UPDATE_REPLICAS, (peer, request) -> updateReplicas(request));

@@ -69,7 +69,6 @@ class KnownChainStallsTest {
   }
 
   @Test
-  @ExpectedFailure("stalled logs")
   void standbyWithAHungJournalIsNotPromoted() {
     startCluster(new ClusterOptions().setStorageNodeCount(6));
     int length = 16 << 20;

@@ -4,9 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.chainfs.client.ClientMetrics;
 import io.chainfs.client.internal.write.FileWriter;
+import io.chainfs.protocol.AdminMethods;
 import io.chainfs.protocol.Limits;
+import io.chainfs.protocol.message.ListOpenFilesRequest;
 import io.chainfs.protocol.message.LocatedBlock;
+import io.chainfs.protocol.message.OpenFileInfo;
 import io.chainfs.protocol.message.ReplicaLocation;
+import io.chainfs.protocol.message.StandbyState;
 import io.chainfs.protocol.message.WriterHandle;
 import io.chainfs.simulation.cluster.ClientHost;
 import io.chainfs.simulation.cluster.SimulatedCluster;
@@ -136,6 +140,30 @@ final class ScenarioFile {
         .stream()
         .map(cluster::getStorageHost)
         .toList();
+  }
+
+  StorageHost locateStandby() {
+    String address = describeOpenFile().getStandbyAddress();
+    return cluster.getStorageHosts().stream()
+        .filter(host -> host.getAddress().equals(address))
+        .findAny()
+        .orElseThrow();
+  }
+
+  boolean hasReadyStandby() {
+    return describeOpenFile().getStandbyState() == StandbyState.STANDBY_READY;
+  }
+
+  OpenFileInfo describeOpenFile() {
+    return simulation
+        .await(
+            cluster
+                .getDefaultClient()
+                .getClient()
+                .call(
+                    AdminMethods.LIST_OPEN_FILES,
+                    ListOpenFilesRequest.newBuilder().setPath(path).build()))
+        .getFiles(0);
   }
 
   /** Checks that a new reader gets a prefix with every flushed byte, and returns its length. */

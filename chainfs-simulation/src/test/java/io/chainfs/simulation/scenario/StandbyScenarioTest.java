@@ -16,9 +16,7 @@ import io.chainfs.protocol.message.DecommissionNodeRequest;
 import io.chainfs.protocol.message.Empty;
 import io.chainfs.protocol.message.FollowReplicaResponse;
 import io.chainfs.protocol.message.GetReplicaLengthRequest;
-import io.chainfs.protocol.message.ListOpenFilesRequest;
 import io.chainfs.protocol.message.LocatedBlock;
-import io.chainfs.protocol.message.OpenFileInfo;
 import io.chainfs.protocol.message.ReplicaLength;
 import io.chainfs.protocol.message.SetMaintenanceRequest;
 import io.chainfs.protocol.message.StandbyState;
@@ -108,7 +106,7 @@ class StandbyScenarioTest extends Scenario {
   void standbyOfAKilledNodeIsCopiedAgainAtALimitedRate() {
     chain.get(1).crash();
     log.writeAndFlush(100);
-    assertThat(describeLog().getStandbyState()).isEqualTo(StandbyState.STANDBY_NOT_READY);
+    assertThat(log.describeOpenFile().getStandbyState()).isEqualTo(StandbyState.STANDBY_NOT_READY);
     assertThat(getUnreadyCount()).isEqualTo(1);
     SimulatedFrame call =
         holdNextFrame(
@@ -285,7 +283,7 @@ class StandbyScenarioTest extends Scenario {
                     .build()));
     standby.crash();
     simulation.runFor(Duration.ofSeconds(20));
-    assertThat(describeLog().getStandbyAddress()).isEqualTo(standby.getAddress());
+    assertThat(log.describeOpenFile().getStandbyAddress()).isEqualTo(standby.getAddress());
     simulation.runFor(Duration.ofSeconds(15));
 
     assertThat(awaitReadyStandby()).isNotEqualTo(standby);
@@ -432,7 +430,7 @@ class StandbyScenarioTest extends Scenario {
 
   private StorageHost awaitReadyStandby() {
     long deadlineNanos = simulation.nanoTime() + READINESS_TIMEOUT.toNanos();
-    while (describeLog().getStandbyState() != StandbyState.STANDBY_READY) {
+    while (log.describeOpenFile().getStandbyState() != StandbyState.STANDBY_READY) {
       assertThat(simulation.nanoTime())
           .as("the time until the standby is ready")
           .isLessThan(deadlineNanos);
@@ -440,18 +438,6 @@ class StandbyScenarioTest extends Scenario {
     }
     return cluster.getStorageHost(
         readState().getLocation(requireNonNull(Standbys.findStandby(getBlock()))));
-  }
-
-  private OpenFileInfo describeLog() {
-    return simulation
-        .await(
-            cluster
-                .getDefaultClient()
-                .getClient()
-                .call(
-                    AdminMethods.LIST_OPEN_FILES,
-                    ListOpenFilesRequest.newBuilder().setPath(log.getPath()).build()))
-        .getFiles(0);
   }
 
   private long getUnreadyCount() {

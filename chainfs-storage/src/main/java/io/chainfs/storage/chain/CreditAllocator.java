@@ -58,6 +58,10 @@ final class CreditAllocator {
     return budget.getOverloadNanos();
   }
 
+  boolean hasBackloggedClients() {
+    return !clientsById.isEmpty();
+  }
+
   void addWindowCount(int count) {
     windowCount += count;
   }

@@ -67,6 +67,10 @@ public final class FlowControl {
     return logHeads.getOverloadNanos();
   }
 
+  boolean hasBackloggedLogs() {
+    return logHeads.hasBackloggedClients();
+  }
+
   void setWaiting(ChainStream stream, boolean waiting) {
     if (waiting) {
       waitingStreams.add(stream);

@@ -139,6 +139,13 @@ public final class StreamService {
     return context.flowControl().getOverloadNanos() > 0;
   }
 
+  /**
+   * Like {@link #isOverloaded}, unless flushes are only slow, and no log has used up its credit.
+   */
+  public boolean hasLogBacklog() {
+    return isOverloaded() && context.flowControl().hasBackloggedLogs();
+  }
+
   public void cancelStreams(ChainFsException cause) {
     listStreams().forEach(stream -> stream.cancel(cause));
   }

@@ -5,6 +5,7 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.function.DoubleSupplier;
 import java.util.function.IntSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Limits the standbys of a shard to the journal bandwidth that its logs leave. Rounds start in FIFO
@@ -20,6 +21,12 @@ final class StandbyPacer {
 
   /** Above this, no round starts. Hundreds of nodes on one device exceed it at the least rate. */
   static final double MAX_CONGESTION = 8;
+
+  /**
+   * A congestion that outlasts such a pause is that of a slow device. Rounds then resume, at a
+   * least rate in inverse proportion to it.
+   */
+  static final Duration MAX_PAUSE = Duration.ofSeconds(30);
 
   private static final double DECREASE_FACTOR = 0.6;
   private static final double INCREASE_FACTOR = 1.1;
@@ -37,10 +44,12 @@ final class StandbyPacer {
   private double creditBytes;
   private long creditNanos;
   private long adjustmentNanos;
+  private @Nullable Long pauseStartNanos;
   private boolean timerScheduled;
 
   /**
-   * @param congestion returns the journal's delay as a multiple of the tolerated one
+   * @param congestion returns the journal's delay as a multiple of the tolerated one, or infinity
+   *     if no round may start
    */
   StandbyPacer(EventLoop loop, DoubleSupplier congestion) {
     this.loop = loop;
@@ -70,7 +79,14 @@ final class StandbyPacer {
   private void startRounds() {
     double currentCongestion = congestion.getAsDouble();
     updateCredit(currentCongestion);
-    boolean paused = currentCongestion > MAX_CONGESTION;
+    if (currentCongestion <= MAX_CONGESTION) {
+      pauseStartNanos = null;
+    } else if (pauseStartNanos == null) {
+      pauseStartNanos = loop.nanoTime();
+    }
+    boolean paused =
+        Double.isInfinite(currentCongestion)
+            || (pauseStartNanos != null && loop.nanoTime() - pauseStartNanos < MAX_PAUSE.toNanos());
     while (!paused && creditBytes >= 0 && !waitingRounds.isEmpty()) {
       chargeBytes(waitingRounds.remove().getAsInt());
     }
@@ -90,9 +106,13 @@ final class StandbyPacer {
     creditNanos = nowNanos;
     if (nowNanos - adjustmentNanos >= ADJUSTMENT_NANOS) {
       adjustmentNanos = nowNanos;
+      double floorFactor =
+          Double.isInfinite(currentCongestion)
+              ? 1
+              : Math.min(1, MAX_CONGESTION / currentCongestion);
       bytesPerSecond =
           currentCongestion > 1
-              ? Math.max(MIN_BYTES_PER_SECOND, bytesPerSecond * DECREASE_FACTOR)
+              ? Math.max(floorFactor * MIN_BYTES_PER_SECOND, bytesPerSecond * DECREASE_FACTOR)
               : Math.min(
                   MAX_BYTES_PER_SECOND,
                   bytesPerSecond * INCREASE_FACTOR + INCREMENT_BYTES_PER_SECOND);

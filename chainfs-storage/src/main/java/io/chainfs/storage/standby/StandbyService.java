@@ -131,7 +131,7 @@ public final class StandbyService {
 
   /** A standby can be recomputed, so it yields to the streams whenever they lack something. */
   private double getCongestion() {
-    return streams.isOverloaded() || store.isLogNearlyFull()
+    return streams.hasLogBacklog() || store.isLogNearlyFull()
         ? Double.POSITIVE_INFINITY
         : store.getLogCongestion();
   }

@@ -39,6 +39,18 @@ class StandbyPacerTest {
   }
 
   @Test
+  void severeCongestionStopsRoundsOnlyForALimitedTime() {
+    congestion = 2 * StandbyPacer.MAX_CONGESTION;
+    simulation.runFor(Duration.ofSeconds(1));
+    assertThat(measureBytes(StandbyPacer.MAX_PAUSE.minusSeconds(2))).isZero();
+    simulation.runFor(Duration.ofSeconds(2));
+
+    assertThat(measureBytes(Duration.ofSeconds(10)) / 10)
+        .isBetween(
+            StandbyPacer.MIN_BYTES_PER_SECOND * 4 / 10, StandbyPacer.MIN_BYTES_PER_SECOND * 6 / 10);
+  }
+
+  @Test
   void overloadStopsAllRoundsUntilItEnds() {
     congestion = Double.POSITIVE_INFINITY;
     simulation.runFor(Duration.ofSeconds(1));

@@ -42,6 +42,9 @@ final class ChainMonitor {
   /** The length of the prefix, until all members have opened the stream. */
   private long prefixBytes;
 
+  /** The part of the prefix that a member has reported missing. A standby lacks almost none. */
+  private long copyBytes;
+
   private long waitStartNanos;
   private boolean silent;
   private long silenceStartNanos;
@@ -65,6 +68,7 @@ final class ChainMonitor {
 
   void recordProgress() {
     prefixBytes = 0;
+    copyBytes = 0;
     startWait();
   }
 
@@ -134,6 +138,7 @@ final class ChainMonitor {
               CopyProgress.Urgency.RECOVERY, prefixBytes, abandonedCopyCount, waitStartNanos);
     }
     if (sendLimit < prefixBytes) {
+      copyBytes = Math.max(copyBytes, prefixBytes - sendLimit);
       copyProgress.recordReport(sendLimit, /* throttled= */ false, nowNanos);
     }
     if (!copyProgress.shouldAbandon(nowNanos)) {
@@ -181,7 +186,7 @@ final class ChainMonitor {
             index -> Math.min(waitNanos, diskNanos.applyAsLong(index)),
             DISK_TIMEOUT_FACTOR * timeoutNanos
                 + DISK_REPORT_AGE_NANOS
-                + prefixBytes * PREFIX_NANOS_PER_BYTE);
+                + copyBytes * PREFIX_NANOS_PER_BYTE);
     if (memberMask != 0) {
       return new ChainFault(
           ChainFault.Kind.STALLED, pipeline, memberMask, ErrorCode.TIMEOUT, "no disk progress");

@@ -171,7 +171,12 @@ public final class StandbyManager implements NodeRegistry.Listener {
     if (tracked == null || !allowsStandbys() || tracked.isBulk()) {
       return false;
     }
-    return tracked.recordMoveRequest(runtime.getTimeMillis())
+    int streamCount =
+        listMembers(block).stream()
+            .mapToInt(member -> member.getLoad().getStreamCount())
+            .max()
+            .orElse(0);
+    return tracked.recordMoveRequest(runtime.getTimeMillis(), streamCount)
         < (tracked.isReady() || tracked.isCopying()
             ? MAX_MOVE_WAIT_MILLIS
             : MAX_ASSIGNMENT_WAIT_MILLIS);

@@ -36,6 +36,12 @@ final class TrackedBlock {
   /** A writer repeats its request for a planned move within this time. */
   private static final long MOVE_RETENTION_MILLIS = 5000;
 
+  /** A node asks 32 writers at a time for over 3 s, so each stream delays the next request. */
+  private static final long MOVE_RETENTION_MILLIS_PER_STREAM = 200;
+
+  /** One sync of this length delays a flush as much as a copy of the block does. */
+  private static final long STALLED_SYNC_MICROS = 500_000;
+
   private static final long STALL_TIMEOUT_MILLIS = 10_000;
 
   private static final long USABLE = Long.MAX_VALUE;
@@ -93,13 +99,18 @@ final class TrackedBlock {
     progress = Progress.INHERITED;
   }
 
-  /** Returns how long the move has waited. */
-  long recordMoveRequest(long nowMillis) {
+  /**
+   * Returns how long the move has waited.
+   *
+   * @param streamCount the streams of the busiest member
+   */
+  long recordMoveRequest(long nowMillis, int streamCount) {
     if (!isMovePending(nowMillis)) {
       moveStartMillis = nowMillis;
       dueMillis = 0;
     }
-    moveEndMillis = nowMillis + MOVE_RETENTION_MILLIS;
+    moveEndMillis =
+        nowMillis + MOVE_RETENTION_MILLIS + streamCount * MOVE_RETENTION_MILLIS_PER_STREAM;
     return nowMillis - moveStartMillis;
   }
 
@@ -171,7 +182,7 @@ final class TrackedBlock {
     if (!holder.isReachable() && !holder.isLeaving()) {
       return holder.getUnreachableMillis() >= FAILURE_TIMEOUT_MILLIS;
     }
-    boolean failed = holder.hasHungDisk() || (isRefused() && !promoted && !holder.isLeaving());
+    boolean failed = hasStalledDisk(holder) || (isRefused() && !promoted && !holder.isLeaving());
     if (failed || isMovePending(nowMillis)) {
       return nowMillis - unusableSinceMillis >= FAILURE_TIMEOUT_MILLIS;
     }
@@ -237,6 +248,12 @@ final class TrackedBlock {
 
   /** A slow member costs each flush milliseconds, but a copy of the block stalls it for seconds. */
   static boolean canJoinChain(Node node) {
-    return node.isResponsive() && !node.hasHungDisk() && !node.isLeaving();
+    return node.isResponsive() && !hasStalledDisk(node) && !node.isLeaving();
+  }
+
+  /** A stall that all nodes share excludes none of them, and a copy would not avoid it. */
+  private static boolean hasStalledDisk(Node node) {
+    return node.hasHungDisk()
+        || (node.isSlow() && node.getLoad().getSyncLatencyMicros() > STALLED_SYNC_MICROS);
   }
 }

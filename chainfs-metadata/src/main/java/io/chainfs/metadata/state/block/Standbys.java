@@ -29,12 +29,12 @@ public final class Standbys {
 
   /**
    * Returns whether the writer has opened a pipeline with the promoted standby, and blames it. An
-   * earlier suspect is only remembered, as a demoted member is.
+   * earlier suspect is only remembered, as a demoted member is. A silent one is left to the probes.
    */
   public static boolean hasFailedPromotion(BlockRecord block, AllocatePipelineRequest request) {
     ReplicaRecord promoted = findPromoted(block);
     return promoted != null
-        && !request.hasEarly()
+        && request.getEarly().getStorageIdsCount() == 0
         && !request.getPlanned()
         && request.getSuspectStorageIdsCount() > 0
         && request.getSuspectStorageIds(request.getSuspectStorageIdsCount() - 1)
