@@ -20,6 +20,7 @@
 #define DELAYED_FOLLOW_RESETS_STAMP 18
 #define DEMOTION_IGNORES_TOMBSTONE 19
 #define SEAL_KEEPS_STANDBY 20
+#define ALLOCATION_KEEPS_SUCCESSOR 21 /* A new member shares its node with the successor. */
 
 #ifndef BUG
 #define BUG NONE

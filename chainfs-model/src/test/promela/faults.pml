@@ -32,7 +32,8 @@ inline invalidate_replica(id) {
   if
   :: replicas[id].record == VALID -> replicas[id].record = INVALID
   :: replicas[id].record == UNCOMMITTED -> replicas[id].record = INVALID
-  :: replicas[id].record == STANDBY -> drop_standby()
+  :: replicas[id].record == STANDBY && id == successor_id -> drop_successor()
+  :: replicas[id].record == STANDBY && id != successor_id -> drop_standby()
   :: else
   fi
 }

@@ -29,14 +29,15 @@ inline check_invariants() {
 
   for_replicas(r) {
     check(P4_prefix, !replicas[r].corrupt && replicas[r].length <= written_length);
-    check(standby_invariant, (replicas[r].record == STANDBY) == (r == standby_id));
+    check(standby_invariant,
+          (replicas[r].record == STANDBY) == (r == standby_id || r == successor_id));
+    check(standby_invariant,
+          replicas[r].record != STANDBY
+              || (!sealed && replicas[r].stamp == 0 && !replicas[r].certain
+                  && !has_valid_member(replicas[r].node)));
     /* No replica is left behind. The quarantine takes those that an old disk brings back. */
     check(standby_invariant,
           replicas[r].record != DELETED || replicas[r].disk == GONE || replicas[r].rolled_back);
     check(standby_invariant, replicas[r].record != DEMOTED || r == replicas[standby_id].demoted_id)
   }
-  check(standby_invariant,
-        standby_id == 0
-            || (!sealed && replicas[standby_id].stamp == 0 && !replicas[standby_id].certain
-                && !has_valid_member(replicas[standby_id].node)))
 }

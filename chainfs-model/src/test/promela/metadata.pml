@@ -32,7 +32,13 @@ inline clear_standby() {
   standby_id = 0
 }
 
+inline drop_successor() {
+  release_replica(successor_id);
+  successor_id = 0
+}
+
 inline drop_standby() {
+  drop_successor();
   release_replica(standby_id);
   clear_standby()
 }
@@ -46,15 +52,37 @@ inline drop_uncommitted_replicas() {
   for_nodes(n) { acks[n] = (writer_uses_acks -> acks[n] : 0) }
   for_replicas(r) {
     if
-    :: is_referenced(r) && r != standby_id && !is_committed_member(r) -> release_replica(r)
+    :: is_referenced(r) && r != standby_id && r != successor_id && !is_committed_member(r) ->
+      release_replica(r)
     :: else
     fi
   }
 }
 
+#define can_hold_standby(node_index) \
+  (holds_lease && get_member(node_index) == 0 \
+   && (pending_stamp == 0 || attempts[pending_stamp].member_ids[node_index] == 0))
+
+inline set_successor(node_index) {
+  SUCCESSORS && standby_count < MAX_STANDBYS && can_hold_standby(node_index)
+      && (standby_id == 0 || replicas[standby_id].node != node_index) ->
+  standby_count++;
+  drop_successor();
+  issue_replica(node_index, STANDBY);
+  successor_id = new_id;
+  replicas[new_id].followed = 1
+}
+
+inline adopt_successor() {
+  successor_id != 0 && can_hold_standby(replicas[successor_id].node) ->
+  id = successor_id;
+  successor_id = 0;
+  drop_standby();
+  standby_id = id
+}
+
 inline set_standby(node_index) {
-  holds_lease && standby_count < MAX_STANDBYS && get_member(node_index) == 0
-      && (pending_stamp == 0 || attempts[pending_stamp].member_ids[node_index] == 0) ->
+  standby_count < MAX_STANDBYS && can_hold_standby(node_index) ->
   standby_count++;
   drop_standby();
   issue_replica(node_index, STANDBY);
@@ -64,6 +92,11 @@ inline set_standby(node_index) {
 
 /* Sets new_id to the standby if it is on the node, and to a new replica otherwise. */
 inline promote_or_issue(node_index) {
+  if
+  :: successor_id != 0 && replicas[successor_id].node == node_index
+      && BUG != ALLOCATION_KEEPS_SUCCESSOR -> drop_successor()
+  :: else
+  fi;
   if
   :: standby_id != 0 && replicas[standby_id].node == node_index ->
     new_id = standby_id;

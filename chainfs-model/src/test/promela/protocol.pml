@@ -60,6 +60,11 @@ end:
   each_node(allocate_pipeline)
   step(drop_pending_pipeline())
   each_node(set_standby)
+#if SUCCESSORS
+  each_node(set_successor)
+  step(adopt_successor())
+  step(successor_id != 0 -> drop_successor())
+#endif
   step(standby_id != 0 -> drop_standby())
   step(has_demoted_replica && replicas[standby_id].disk == PRESENT -> release_demoted_replica())
   step(start_recovery())

@@ -11,6 +11,9 @@
 #ifndef MAX_STANDBYS
 #define MAX_STANDBYS 1 /* SetStandby entries; demotions are not limited */
 #endif
+#ifndef SUCCESSORS
+#define SUCCESSORS 0 /* whether a SetStandby entry may name a successor */
+#endif
 #ifndef MAX_FAULTS
 #define MAX_FAULTS 2
 #endif
@@ -105,6 +108,7 @@ unsigned recovery_stamp : 3;
 unsigned committed_length : 2;
 unsigned recorded_length : 2;
 unsigned standby_id : 4;
+unsigned successor_id : 4; /* Its record is STANDBY too. */
 unsigned sealed : 1;
 unsigned length_decided : 1; /* in the leader's memory */
 

@@ -49,6 +49,19 @@ class ProtocolModelTest {
                 reader,
                 reduced);
 
+    assertNoViolation(name, definitions);
+  }
+
+  @ParameterizedTest(name = "{0}")
+  @CsvSource({
+    "successor-and-change,   MAX_ALLOCATIONS=1 MAX_RECOVERIES=0",
+    "successor-and-recovery, MAX_ALLOCATIONS=0 MAX_RECOVERIES=1"
+  })
+  void promisesHoldWithASuccessor(String name, String bounds) throws Exception {
+    assertNoViolation(name, bounds + " MAX_LENGTH=1 MAX_FAULTS=1 SUCCESSORS=1");
+  }
+
+  private static void assertNoViolation(String name, String definitions) throws Exception {
     assertThat(Spin.search(OUTPUT_DIRECTORY.resolve(name), definitions, "-O2"))
         .contains("Full statespace search", "errors: 0")
         .doesNotContain("Search not completed");
@@ -75,6 +88,7 @@ class ProtocolModelTest {
     "DEMOTION_KEEPS_STAMP,         standby_invariant,   MAX_RECOVERIES=0 MAX_FAULTS=0",
     "DELAYED_FOLLOW_RESETS_STAMP,  P1_durability,       MAX_RECOVERIES=0 MAX_FAULTS=0",
     "DEMOTION_IGNORES_TOMBSTONE,   standby_invariant,   MAX_RECOVERIES=0 MAX_FAULTS=0 REDUCED=0",
+    "ALLOCATION_KEEPS_SUCCESSOR,   standby_invariant,   MAX_RECOVERIES=0 MAX_FAULTS=0 SUCCESSORS=1",
     "SEAL_KEEPS_STANDBY,           standby_invariant,   MAX_ALLOCATIONS=0 MAX_FAULTS=0"
   })
   void plantedBugViolatesProperty(String bug, String property, String bounds) throws Exception {

@@ -253,7 +253,7 @@ final class DefaultLeaderServices implements LeaderServices {
 
   @Override
   public void onPipelineCommitted(BlockRecord block) {
-    standbys.trackBlock(block.getBlockId());
+    standbys.recordCommit(block);
     recoveryLog.recordCommit(block);
   }
 

@@ -15,6 +15,8 @@ import io.chainfs.protocol.message.ReplicaLocation;
 import io.chainfs.protocol.message.ReplicaReport;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class StandbyCommandsTest {
   private static final long LENGTH = 10;
@@ -199,6 +201,70 @@ class StandbyCommandsTest {
         .containsExactly(standbyId);
     assertThat(fixture.listDeletions(STANDBY_NODE)).isEmpty();
     assertThat(fixture.state.getReplicaCount(STANDBY_NODE)).isZero();
+  }
+
+  @Test
+  void successorIsIndexedBesideTheStandbyAndKeepsItsIdWhenItTakesOver() {
+    ReplicaRecord successor = setSuccessor(5).getSuccessor();
+    assertThat(getBlock().getStandby().getReplicaId()).isEqualTo(standbyId);
+    assertThat(fixture.state.findBlockOfReplica(5, successor.getReplicaId())).isEqualTo(getBlock());
+
+    assertThat(setStandby(5).getStandby()).isEqualTo(successor);
+    assertThat(getBlock().hasSuccessor()).isFalse();
+    assertThat(fixture.listDeletions(5)).isEmpty();
+    assertStandbyDeleted();
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {0, 1, STANDBY_NODE})
+  void successorIsReleasedAndNotReplacedByOneBesideAnotherReplica(long storageId) {
+    long successorId = setSuccessor(5).getSuccessor().getReplicaId();
+
+    assertThat(setSuccessor(storageId).hasSuccessor()).isFalse();
+    assertThat(fixture.listDeletions(5)).containsExactly(successorId);
+    assertThat(getBlock().getStandby().getReplicaId()).isEqualTo(standbyId);
+  }
+
+  @Test
+  void successorOutlastsAPromotion() {
+    ReplicaRecord successor = setSuccessor(5).getSuccessor();
+    commitPipeline(allocatePipeline(PROMOTED_CHAIN));
+
+    assertThat(getBlock().getSuccessor()).isEqualTo(successor);
+    assertThat(fixture.listDeletions(5)).isEmpty();
+    assertThat(setStandby(5).getStandby()).isEqualTo(successor);
+    assertThat(fixture.state.getReplicaCount(3)).isZero();
+  }
+
+  @Test
+  void newMemberOnTheNodeOfTheSuccessorGetsAnotherId() {
+    long successorId = setSuccessor(5).getSuccessor().getReplicaId();
+
+    assertThat(allocatePipeline(List.of(1L, 2L, 5L)).getMembers(2).getReplicaId())
+        .isGreaterThan(successorId);
+    assertThat(fixture.listDeletions(5)).containsExactly(successorId);
+  }
+
+  @Test
+  void damagedSuccessorIsDeletedAndTheStandbyStays() {
+    ReplicaRecord successor = setSuccessor(5).getSuccessor();
+    fixture.applyCommand(Commands.invalidateReplica(fixture.state.getLocation(successor)));
+
+    assertThat(fixture.listDeletions(5)).containsExactly(successor.getReplicaId());
+    assertThat(getBlock().getStandby().getReplicaId()).isEqualTo(standbyId);
+  }
+
+  @Test
+  void restoreLeavesNoSuccessor() {
+    setSuccessor(5);
+    fixture.restoreState(1_000_000);
+
+    assertThat(fixture.state.getReplicaCount(5)).isZero();
+  }
+
+  private BlockRecord setSuccessor(long storageId) {
+    fixture.applyCommand(wrapCommand(createCommand(storageId).setSuccessor(true)));
+    return getBlock();
   }
 
   private void assertStandbyDeleted() {

@@ -32,6 +32,7 @@ import java.util.Set;
 public final class StandbyRecords implements HistoryListener {
   /** The roles of one replica ID, in the only order in which it may take them. */
   private enum Role {
+    SUCCESSOR,
     STANDBY,
     PIPELINE,
     DEMOTED,
@@ -118,19 +119,16 @@ public final class StandbyRecords implements HistoryListener {
     block.getReplicasList().forEach(replica -> addRole(state, roles, replica, Role.PIPELINE));
     Blocks.getValidReplicas(block).forEach(replica -> memberReplicaIds.add(replica.getReplicaId()));
     if (block.hasStandby()) {
-      OpenFile file = state.getOpenFiles().get(block.getFileId());
-      check(
-          !block.getSealed() && (file == null || file.getRecoveryStamp() == 0),
-          "has a standby without a live lease",
-          block);
-      check(
-          Blocks.findUsableReplica(block.getReplicasList(), block.getStandby().getStorageId())
-              == null,
-          "has a member on its standby's node",
-          block);
+      checkStandby(state, block, block.getStandby());
       addRole(state, roles, block.getStandby(), Role.STANDBY);
-      storageIdsByStandbyId.put(
-          block.getStandby().getReplicaId(), block.getStandby().getStorageId());
+    }
+    if (block.hasSuccessor()) {
+      checkStandby(state, block, block.getSuccessor());
+      check(
+          block.getSuccessor().getStorageId() != block.getStandby().getStorageId(),
+          "has a successor on its standby's node",
+          block);
+      addRole(state, roles, block.getSuccessor(), Role.SUCCESSOR);
     }
     if (block.hasDemoted()) {
       check(
@@ -146,6 +144,19 @@ public final class StandbyRecords implements HistoryListener {
                 roles.computeIfAbsent(replicaId, unused -> Role.RELEASED).compareTo(previous) >= 0,
                 "has taken back replicaId=%d, which was %s".formatted(replicaId, previous),
                 block));
+  }
+
+  private void checkStandby(StateView state, BlockRecord block, ReplicaRecord standby) {
+    OpenFile file = state.getOpenFiles().get(block.getFileId());
+    check(
+        !block.getSealed() && (file == null || file.getRecoveryStamp() == 0),
+        "has a standby without a live lease",
+        block);
+    check(
+        Blocks.findUsableReplica(block.getReplicasList(), standby.getStorageId()) == null,
+        "has a member on its standby's node",
+        block);
+    storageIdsByStandbyId.put(standby.getReplicaId(), standby.getStorageId());
   }
 
   private void addRole(StateView state, Map<Long, Role> roles, ReplicaRecord replica, Role role) {

@@ -2,6 +2,7 @@ package io.chainfs.simulation.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.chainfs.protocol.Limits;
 import io.chainfs.protocol.NamespaceMethods;
 import io.chainfs.protocol.StorageMethods;
 import io.chainfs.simulation.cluster.ClusterOptions;
@@ -27,9 +28,7 @@ class DeferredMoveScenarioTest extends Scenario {
     log = new ScenarioFile(cluster, "long", 4 * PREFIX_BYTES, 2 * PREFIX_BYTES);
     network.addInterceptor(
         frame -> {
-          if (frame.isSuccessfulResponse(StorageMethods.READ_REPLICA)
-              && frame.getDestination().startsWith("storage")
-              && frame.getBytes().length > PREFIX_BYTES / 4) {
+          if (isLongCopy(frame)) {
             frame.delay(Duration.ofMillis(700));
           }
         });
@@ -55,6 +54,43 @@ class DeferredMoveScenarioTest extends Scenario {
 
     assertNoStallFor(15);
     assertThat(log.locateChain()).doesNotContain(chain.get(0), chain.get(1));
+    log.closeAndVerify();
+  }
+
+  @Test
+  void slowStandbyStaysReadyUntilItsSuccessorIs() {
+    demoteSlowMember(chain.get(0));
+    slowDown(chain.get(1));
+
+    int unreadyCount = 0;
+    for (int step = 0; step < 150; step++) {
+      flushRepeatedly(List.of(log), Duration.ofMillis(100));
+      unreadyCount += log.hasReadyStandby() ? 0 : 1;
+    }
+
+    assertThat(unreadyCount).as("samples during the one demotion").isLessThanOrEqualTo(1);
+    assertThat(log.locateChain()).doesNotContain(chain.get(0), chain.get(1));
+    log.closeAndVerify();
+    simulation.runFor(Duration.ofSeconds(10));
+    assertThat(cluster.getStorageHosts().stream().flatMap(host -> host.listReplicas().stream()))
+        .hasSize(Limits.REPLICA_COUNT);
+  }
+
+  @Test
+  void failureDuringTheCopyOfASuccessorPromotesTheSlowStandby() {
+    demoteSlowMember(chain.get(0));
+    var copy = interceptOnce(DeferredMoveScenarioTest::isLongCopy, frame -> {});
+    slowDown(chain.get(1));
+    while (!copy.isDone()) {
+      flushRepeatedly(List.of(log), Duration.ofMillis(50));
+    }
+
+    chain.get(2).crash();
+
+    assertNoStallFor(1);
+    assertThat(log.locateChain()).contains(chain.get(0));
+    assertNoStallFor(4);
+    assertThat(log.hasReadyStandby()).isTrue();
     log.closeAndVerify();
   }
 
@@ -126,6 +162,12 @@ class DeferredMoveScenarioTest extends Scenario {
     slowDown(member);
     assertNoStallFor(5);
     assertThat(log.locateChain()).doesNotContain(member);
+  }
+
+  private static boolean isLongCopy(SimulatedFrame frame) {
+    return frame.isSuccessfulResponse(StorageMethods.READ_REPLICA)
+        && frame.getDestination().startsWith("storage")
+        && frame.getBytes().length > PREFIX_BYTES / 4;
   }
 
   private static void slowDown(StorageHost host) {

@@ -114,7 +114,7 @@ class StandbyScenarioTest extends Scenario {
                 frame.isRequest(StorageMethods.FOLLOW_REPLICA)
                     && !frame.getDestination().equals(chain.get(1).getName()));
     assertThat(call.parseRequest(StorageMethods.FOLLOW_REPLICA).getCopyBytesPerSecond())
-        .isBetween(8L << 20, 16L << 20);
+        .isEqualTo(32L << 20);
     call.release();
 
     assertThat(awaitReadyStandby()).isNotIn(chain).isNotEqualTo(standby);

@@ -11,8 +11,10 @@ import org.jspecify.annotations.Nullable;
  * wrong suspicion at most doubles a stall, and so does the wait before a right one.
  *
  * @param holders the nodes of the valid replicas
+ * @param standbyLength the bytes that {@code standby} need not copy
  */
-record ChangeCost(long ackedLength, List<Node> holders, @Nullable Node readyStandby) {
+record ChangeCost(
+    long ackedLength, List<Node> holders, @Nullable Node standby, long standbyLength) {
   /** Above the pauses of a healthy node, and below the writer's final timeout. */
   static final long MAX_NANOS = Duration.ofMillis(500).toNanos();
 
@@ -24,23 +26,25 @@ record ChangeCost(long ackedLength, List<Node> holders, @Nullable Node readyStan
 
   /** Returns 0 if no member of {@code chain} copies more than a batch. */
   long estimateForChain(List<Node> chain, List<Long> silentIds) {
-    long copyCount =
+    return estimateNanos(
         chain.stream()
-            .filter(node -> !holders.contains(node) && !node.equals(readyStandby))
-            .count();
-    return estimateNanos(copyCount, silentIds);
+            .filter(node -> !holders.contains(node))
+            .mapToLong(node -> node.equals(standby) ? ackedLength - standbyLength : ackedLength)
+            .sum(),
+        silentIds);
   }
 
   /** Assumes that the standby is chosen, unless it is silent. */
   long estimateForSuspects(List<Long> suspectIds, List<Long> silentIds) {
     long survivorCount =
         holders.stream().filter(node -> !suspectIds.contains(node.getStorageId())).count();
-    boolean promoting = readyStandby != null && !silentIds.contains(readyStandby.getStorageId());
-    return estimateNanos(
-        Math.max(0, Limits.REPLICA_COUNT - survivorCount - (promoting ? 1 : 0)), silentIds);
+    boolean promoting = standby != null && !silentIds.contains(standby.getStorageId());
+    long copyBytes =
+        (Limits.REPLICA_COUNT - survivorCount) * ackedLength - (promoting ? standbyLength : 0);
+    return estimateNanos(Math.max(0, copyBytes), silentIds);
   }
 
-  private long estimateNanos(long copyCount, List<Long> silentIds) {
+  private long estimateNanos(long copyBytes, List<Long> silentIds) {
     if (ackedLength <= Limits.MAX_CHEAP_COPY_BYTES) {
       return 0;
     }
@@ -52,8 +56,6 @@ record ChangeCost(long ackedLength, List<Node> holders, @Nullable Node readyStan
             .orElse(0);
     double sharingFactor = Math.max(1, (double) streamCount / PARALLEL_COPY_COUNT);
     return (long)
-        Math.min(
-            (double) MAX_NANOS,
-            sharingFactor * (double) (copyCount * ackedLength * NANOS_PER_BYTE));
+        Math.min((double) MAX_NANOS, sharingFactor * (double) (copyBytes * NANOS_PER_BYTE));
   }
 }

@@ -124,8 +124,15 @@ public final class PipelineAllocator {
   }
 
   private ChangeCost estimateCost(BlockRecord block, AllocatePipelineRequest request) {
-    return new ChangeCost(
-        request.getAckedLength(), listHolders(block), standbys.findCaughtUpNode(block));
+    long ackedLength = request.getAckedLength();
+    Node readyStandby = standbys.findCaughtUpNode(block);
+    return readyStandby != null
+        ? new ChangeCost(ackedLength, listHolders(block), readyStandby, ackedLength)
+        : new ChangeCost(
+            ackedLength,
+            listHolders(block),
+            standbys.findPromotableNode(block),
+            Math.min(ackedLength, standbys.getStandbyLength(block)));
   }
 
   private boolean isReadyForMove(BlockRecord block, @Nullable Node standby) {

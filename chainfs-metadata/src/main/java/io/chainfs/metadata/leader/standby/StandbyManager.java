@@ -1,7 +1,5 @@
 package io.chainfs.metadata.leader.standby;
 
-import static java.util.Objects.requireNonNull;
-
 import io.chainfs.metadata.leader.call.NodeClient;
 import io.chainfs.metadata.leader.health.Node;
 import io.chainfs.metadata.leader.health.NodeRegistry;
@@ -15,16 +13,15 @@ import io.chainfs.metadata.message.OpenFile;
 import io.chainfs.metadata.message.ReplicaRecord;
 import io.chainfs.metadata.message.SetStandbyCommand;
 import io.chainfs.metadata.service.runtime.RequestClass;
+import io.chainfs.metadata.state.StateView;
 import io.chainfs.metadata.state.block.Blocks;
 import io.chainfs.metadata.state.block.Standbys;
 import io.chainfs.metadata.state.store.FeatureLevel;
 import io.chainfs.protocol.message.FollowReplicaRequest;
-import io.chainfs.protocol.message.ReplicaLocation;
 import io.chainfs.protocol.message.StandbyState;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -59,20 +56,14 @@ public final class StandbyManager implements NodeRegistry.Listener {
   /** A node may always copy one in this many of a node's mean number of standbys at a time. */
   private static final int BLOCKS_PER_COPY = 16;
 
-  /** Fills a block of 128 MiB in 11 s. */
-  private static final long COPY_BYTES_PER_SECOND = 12 << 20;
-
-  /** Shared by a node's copies, of which there are many after bulk streams have become logs. */
-  private static final long NODE_COPY_BYTES_PER_SECOND = 64 << 20;
-
   private final LeaderRuntime runtime;
   private final NodeRegistry registry;
   private final NodeClient nodeClient;
   private final ChainPlanner planner;
   private final Map<Long, TrackedBlock> blocksById = new LinkedHashMap<>();
 
-  /** The unready standbys of each node, as of this tick. */
-  private final Map<Node, Integer> copyCounts = new HashMap<>();
+  /** The copies that run as of this tick. */
+  private final CopyRates copies = new CopyRates();
 
   public StandbyManager(
       LeaderRuntime runtime, NodeRegistry registry, NodeClient nodeClient, ChainPlanner planner) {
@@ -92,25 +83,42 @@ public final class StandbyManager implements NodeRegistry.Listener {
     runtime.schedulePeriodic(JobRuntime.TICK_INTERVAL, this::checkBlocks);
   }
 
+  /** A demoted member that runs has all bytes, so its block need not wait for the next tick. */
+  public void recordCommit(BlockRecord block) {
+    TrackedBlock tracked = trackBlock(block.getBlockId());
+    Node demoted = block.hasDemoted() ? registry.getNode(block.getDemoted()) : null;
+    if (demoted != null && demoted.isServing() && !demoted.isProbing()) {
+      runtime.schedule(
+          Duration.ZERO,
+          () -> {
+            if (tracked.equals(blocksById.get(tracked.blockId)) && !tracked.proposing) {
+              checkBlock(tracked);
+            }
+          });
+    }
+  }
+
   /** Takes a block whose pipeline may have been committed. */
-  public void trackBlock(long blockId) {
+  private TrackedBlock trackBlock(long blockId) {
     TrackedBlock tracked =
         blocksById.computeIfAbsent(
             blockId, unused -> new TrackedBlock(blockId, runtime.getTimeMillis()));
     tracked.resetProgress();
     tracked.finishMove();
+    return tracked;
   }
 
   private void inheritBlock(long blockId) {
     if (blocksById.containsKey(blockId)) {
       return;
     }
-    trackBlock(blockId);
+    TrackedBlock tracked = trackBlock(blockId);
     BlockRecord block = runtime.getView().getBlock(blockId);
-    ReplicaRecord standby = block == null ? null : Standbys.findStandby(block);
-    if (standby != null) {
-      requireNonNull(blocksById.get(blockId))
-          .inheritStandby(standby.getReplicaId(), registry.getNode(standby));
+    if (block != null) {
+      tracked.updateReplicas(block, registry);
+      if (tracked.standby != null) {
+        tracked.standby.markInherited();
+      }
     }
   }
 
@@ -130,10 +138,10 @@ public final class StandbyManager implements NodeRegistry.Listener {
    */
   public @Nullable Node findPromotableNode(BlockRecord block) {
     Node node = findNode(block);
-    TrackedBlock tracked = blocksById.get(block.getBlockId());
+    TrackedReplica standby = findTrackedStandby(block);
     boolean stopped =
-        block.hasStandby() && tracked != null && (tracked.isBulk() || tracked.isRefused());
-    return node == null || stopped || !TrackedBlock.canJoinChain(node) ? null : node;
+        block.hasStandby() && standby != null && (standby.isBulk() || standby.isRefused());
+    return node == null || stopped || !TrackedReplica.canJoinChain(node) ? null : node;
   }
 
   public StandbyState getState(BlockRecord block) {
@@ -141,25 +149,25 @@ public final class StandbyManager implements NodeRegistry.Listener {
     if (tracked == null || !needsStandby(tracked)) {
       return StandbyState.STANDBY_NOT_NEEDED;
     }
-    ReplicaRecord standby = Standbys.findStandby(block);
-    if (standby == null) {
+    if (Standbys.findStandby(block) == null) {
       return StandbyState.STANDBY_MISSING;
     }
-    return standby.getReplicaId() == tracked.replicaId && tracked.isReady()
+    TrackedReplica standby = tracked.findStandby(block);
+    return standby != null && standby.isReady()
         ? StandbyState.STANDBY_READY
         : StandbyState.STANDBY_NOT_READY;
   }
 
   /** Like {@link #findNode}, if the standby is ready, or probably is after an election. */
   public @Nullable Node findCaughtUpNode(BlockRecord block) {
-    TrackedBlock tracked = blocksById.get(block.getBlockId());
-    ReplicaRecord standby = Standbys.findStandby(block);
-    return tracked != null
-            && standby != null
-            && standby.getReplicaId() == tracked.replicaId
-            && tracked.isPresumedReady()
-        ? tracked.node
-        : null;
+    TrackedReplica standby = findTrackedStandby(block);
+    return standby != null && standby.isPresumedReady() ? standby.node : null;
+  }
+
+  /** Returns how many bytes the standby is known to have. */
+  public long getStandbyLength(BlockRecord block) {
+    TrackedReplica standby = findTrackedStandby(block);
+    return standby == null ? 0 : standby.getDurableLength();
   }
 
   /**
@@ -177,7 +185,7 @@ public final class StandbyManager implements NodeRegistry.Listener {
             .max()
             .orElse(0);
     return tracked.recordMoveRequest(runtime.getTimeMillis(), streamCount)
-        < (tracked.isReady() || tracked.isCopying()
+        < (tracked.standby != null && (tracked.standby.isReady() || tracked.standby.isCopying())
             ? MAX_MOVE_WAIT_MILLIS
             : MAX_ASSIGNMENT_WAIT_MILLIS);
   }
@@ -201,25 +209,32 @@ public final class StandbyManager implements NodeRegistry.Listener {
         .forEach(tracked -> tracked.recordLag(node));
   }
 
+  private @Nullable TrackedReplica findTrackedStandby(BlockRecord block) {
+    TrackedBlock tracked = blocksById.get(block.getBlockId());
+    return tracked == null ? null : tracked.findStandby(block);
+  }
+
   private boolean needsStandby(TrackedBlock tracked) {
     return allowsStandbys()
         && !tracked.isBulk()
-        && (tracked.replicaId != 0
+        && (tracked.standby != null
             || runtime.getTimeMillis() - tracked.startMillis >= MIN_BLOCK_AGE_MILLIS);
   }
 
   private boolean allowsStandbys() {
-    return FeatureLevel.of(runtime.getView().getSummary()).allowsStandbys();
+    return getFeatureLevel().allowsStandbys();
+  }
+
+  private FeatureLevel getFeatureLevel() {
+    return FeatureLevel.of(runtime.getView().getSummary());
   }
 
   private void checkBlocks() {
     long nowMillis = runtime.getTimeMillis();
     List<TrackedBlock> dueBlocks = new ArrayList<>();
-    copyCounts.clear();
+    copies.clear();
     for (TrackedBlock tracked : blocksById.values()) {
-      if (tracked.node != null && tracked.isCatchingUp()) {
-        copyCounts.merge(tracked.node, 1, Integer::sum);
-      }
+      tracked.forEachReplica(this::countCopy);
       if (nowMillis >= tracked.dueMillis && !tracked.proposing) {
         dueBlocks.add(tracked);
       }
@@ -230,6 +245,12 @@ public final class StandbyManager implements NodeRegistry.Listener {
     dueBlocks.stream().limit(MAX_CHECKS_PER_TICK).forEach(this::checkBlock);
   }
 
+  private void countCopy(TrackedReplica replica) {
+    if (replica.isCatchingUp()) {
+      copies.addCopy(replica.node, replica.sources);
+    }
+  }
+
   private void checkBlock(TrackedBlock tracked) {
     long nowMillis = runtime.getTimeMillis();
     BlockRecord block = runtime.getView().getBlock(tracked.blockId);
@@ -238,39 +259,74 @@ public final class StandbyManager implements NodeRegistry.Listener {
       return;
     }
     tracked.dueMillis = nowMillis + addJitter(RECHECK_MILLIS);
-    ReplicaRecord standby = Standbys.findStandby(block);
-    if (standby == null) {
-      tracked.setStandby(0, null);
-      if (allowsStandbys() && nowMillis >= tracked.startMillis + MIN_BLOCK_AGE_MILLIS) {
-        replaceStandby(tracked, block, node -> true, /* mustLeave= */ false);
-      } else if (allowsStandbys()) {
-        tracked.dueMillis = tracked.startMillis + MIN_BLOCK_AGE_MILLIS;
-      }
-      return;
+    tracked.updateReplicas(block, registry);
+    TrackedReplica standby = tracked.standby;
+    TrackedReplica successor = tracked.successor;
+    if (successor != null) {
+      checkSuccessor(tracked, block, successor);
+    } else if (standby != null) {
+      checkStandby(tracked, block, standby);
+    } else if (allowsStandbys() && nowMillis >= tracked.startMillis + MIN_BLOCK_AGE_MILLIS) {
+      replaceStandby(tracked, block, node -> true, /* mustLeave= */ false);
+    } else if (allowsStandbys()) {
+      tracked.dueMillis = tracked.startMillis + MIN_BLOCK_AGE_MILLIS;
     }
-    Node node = registry.getNode(standby);
-    tracked.setStandby(standby.getReplicaId(), node);
-
-    List<Node> members = listMembers(block);
-    boolean mustLeave = block.hasStandby() && !planner.allowsStandby(members, node);
-    if (mustLeave || tracked.isOverdue(members, !block.hasStandby(), nowMillis)) {
-      replaceStandby(tracked, block, other -> !other.equals(node), mustLeave);
-    } else if (block.hasDemoted() && tracked.answered) {
+    if (!tracked.proposing && block.hasDemoted() && standby != null && standby.answered) {
       proposeChange(tracked, createCommand(block).setKeepStandby(true));
-    } else if (block.hasStandby() && planner.risksSingleRackChain(members, node)) {
+    }
+    // After an outage, the commit of the next pipeline would discard the call's result.
+    if (!tracked.proposing && !Blocks.hasRestartedMembers(block)) {
+      tracked.forEachReplica(replica -> sendFollowCall(tracked, block, replica));
+    }
+  }
+
+  private void checkStandby(TrackedBlock tracked, BlockRecord block, TrackedReplica standby) {
+    List<Node> members = listMembers(block);
+    boolean mustLeave = mustLeave(block, members, standby);
+    if (mustLeave || isOverdue(tracked, block, members, standby)) {
+      replaceStandby(tracked, block, other -> !other.equals(standby.node), mustLeave);
+    } else if (block.hasStandby()
+        && !(block.hasDemoted() && standby.answered)
+        && planner.risksSingleRackChain(members, standby.node)) {
       replaceStandby(
           tracked,
           block,
           other -> !planner.risksSingleRackChain(members, other),
           /* mustLeave= */ false);
     }
-    // After an outage, the commit of the next pipeline would discard the call's result.
-    if (!tracked.proposing
-        && tracked.needsCall()
-        && node.isServing()
-        && !Blocks.hasRestartedMembers(block)) {
-      sendFollowCall(tracked, block, standby);
+  }
+
+  /** The successor takes over once it is ready or the standby fails, unless it is no better. */
+  private void checkSuccessor(TrackedBlock tracked, BlockRecord block, TrackedReplica successor) {
+    List<Node> members = listMembers(block);
+    TrackedReplica standby = tracked.standby;
+    boolean standbySuffices =
+        standby != null
+            && standby.isReady()
+            && standby.isHealthy(members)
+            && !planner.risksSingleRackChain(members, standby.node);
+    if (standbySuffices
+        || !planner.allowsStandby(members, successor.node)
+        || successor.isOverdue(
+            members, /* promoted= */ false, /* needed= */ true, runtime.getTimeMillis())) {
+      proposeChange(tracked, createCommand(block).setSuccessor(true));
+    } else if (standby == null
+        || (successor.isReady() && successor.isHealthy(members))
+        || mustLeave(block, members, standby)
+        || (isOverdue(tracked, block, members, standby) && !standby.isReady())) {
+      proposeChange(tracked, createCommand(block).setStorageId(successor.node.getStorageId()));
     }
+  }
+
+  private boolean mustLeave(BlockRecord block, List<Node> members, TrackedReplica standby) {
+    return block.hasStandby() && !planner.allowsStandby(members, standby.node);
+  }
+
+  private boolean isOverdue(
+      TrackedBlock tracked, BlockRecord block, List<Node> members, TrackedReplica standby) {
+    long nowMillis = runtime.getTimeMillis();
+    return standby.isOverdue(
+        members, !block.hasStandby(), tracked.isMovePending(nowMillis), nowMillis);
   }
 
   /** The replicas of a restored block must stay as they are until its lease has ended. */
@@ -291,36 +347,50 @@ public final class StandbyManager implements NodeRegistry.Listener {
         .toList();
   }
 
-  /** A standby that may still recover is better than none, so it stays until it has a successor. */
+  /**
+   * A standby that may still recover is better than none, so it stays until another node is found.
+   * A ready one also stays while that node copies the block.
+   */
   private void replaceStandby(
       TrackedBlock tracked, BlockRecord block, Predicate<Node> filter, boolean mustLeave) {
     long nowMillis = runtime.getTimeMillis();
-
+    TrackedReplica standby = tracked.standby;
     int maxCopyCount =
         Math.max(
             MAX_COPIES_PER_NODE, blocksById.size() / registry.getNodes().size() / BLOCKS_PER_COPY);
-    Node successor = null;
-    if (nowMillis >= tracked.retryMillis
-        && Blocks.getValidReplicas(block).stream()
-            .anyMatch(member -> registry.getNode(member).isResponsive())) {
-      successor =
+    List<Node> holders = listHolders(block);
+    Node target = null;
+    if (nowMillis >= tracked.retryMillis && holders.stream().anyMatch(Node::isResponsive)) {
+      target =
           planner.chooseStandby(
               listMembers(block),
               block.getCapacity(),
               filter,
-              node -> copyCounts.getOrDefault(node, 0) < maxCopyCount);
+              node -> copies.countCopiesTo(node) < maxCopyCount);
     }
-    if (successor != null) {
-      copyCounts.merge(successor, 1, Integer::sum);
+    if (target != null) {
+      copies.addCopy(target, holders);
       runtime.countEvent(LeaderEvent.STANDBY_ASSIGNED);
-      proposeChange(tracked, createCommand(block).setStorageId(successor.getStorageId()));
-    } else if (mustLeave || (block.hasStandby() && tracked.isRefused())) {
+      boolean successor =
+          !mustLeave
+              && standby != null
+              && standby.isPresumedReady()
+              && !standby.node.getHost().equals(target.getHost())
+              && getFeatureLevel().allowsStandbySuccessors();
+      proposeChange(
+          tracked,
+          createCommand(block).setStorageId(target.getStorageId()).setSuccessor(successor));
+    } else if (mustLeave || (block.hasStandby() && standby != null && standby.isRefused())) {
       proposeChange(tracked, createCommand(block));
     } else {
-      tracked.dueMillis = copyCounts.isEmpty() ? tracked.dueMillis : nowMillis + addJitter(200);
+      tracked.dueMillis = copies.isEmpty() ? tracked.dueMillis : nowMillis + addJitter(200);
       return;
     }
     tracked.recordReplacement(nowMillis, MAX_BACKOFF_MILLIS);
+  }
+
+  private List<Node> listHolders(BlockRecord block) {
+    return Blocks.getValidReplicas(block).stream().map(registry::getNode).toList();
   }
 
   private static SetStandbyCommand.Builder createCommand(BlockRecord block) {
@@ -346,35 +416,37 @@ public final class StandbyManager implements NodeRegistry.Listener {
   /** Counts the copy from now on, so that the next tick assigns its node no further one. */
   private void followNewStandby(TrackedBlock tracked, long storageId) {
     BlockRecord block = runtime.getView().getBlock(tracked.blockId);
-    if (block != null && block.getStandby().getStorageId() == storageId) {
+    if (block != null
+        && (block.getStandby().getStorageId() == storageId
+            || block.getSuccessor().getStorageId() == storageId)) {
       checkBlock(tracked);
     }
   }
 
-  private void sendFollowCall(TrackedBlock tracked, BlockRecord block, ReplicaRecord standby) {
-    Node node = registry.getNode(standby);
-    List<ReplicaLocation> sources =
-        Blocks.getValidReplicas(block).stream().map(runtime.getView()::getLocation).toList();
-    if (sources.isEmpty()) {
+  private void sendFollowCall(TrackedBlock tracked, BlockRecord block, TrackedReplica replica) {
+    if (!replica.needsCall() || !replica.node.isServing()) {
       return;
     }
+    replica.sources = listHolders(block);
+    if (replica.sources.isEmpty()) {
+      return;
+    }
+    StateView view = runtime.getView();
     FollowReplicaRequest.Builder request =
         FollowReplicaRequest.newBuilder()
             .setBlockId(block.getBlockId())
-            .setReplica(runtime.getView().getLocation(standby))
+            .setReplica(view.getLocation(Blocks.getReplica(block, replica.replicaId)))
             .setStamp(block.getStamp())
-            .addAllSources(sources)
-            .setDemotedReplicaId(block.getDemoted().getReplicaId())
+            .addAllSources(Blocks.getValidReplicas(block).stream().map(view::getLocation).toList())
+            .setDemotedReplicaId(
+                replica.equals(tracked.standby) ? block.getDemoted().getReplicaId() : 0)
             .setWaitMillis((int) FOLLOW_WAIT.toMillis())
-            .setCopyBytesPerSecond(
-                Math.min(
-                    COPY_BYTES_PER_SECOND,
-                    NODE_COPY_BYTES_PER_SECOND / copyCounts.getOrDefault(node, 1)));
-    long callId = tracked.startCall();
+            .setCopyBytesPerSecond(copies.computeBytesPerSecond(replica.node, replica.sources));
+    long callId = replica.startCall();
     runtime.handleResult(
-        nodeClient.followReplica(node, request),
-        response -> tracked.finishCall(callId, response, runtime.getTimeMillis()),
-        error -> tracked.failCall(callId, error));
+        nodeClient.followReplica(replica.node, request),
+        response -> tracked.finishCall(replica, callId, response, runtime.getTimeMillis()),
+        error -> replica.failCall(callId, error));
   }
 
   private long addJitter(long millis) {

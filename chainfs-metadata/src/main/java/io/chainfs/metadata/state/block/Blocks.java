@@ -71,13 +71,18 @@ public final class Blocks {
     return requireNonNull(findReplica(listReferencedReplicas(block), replicaId));
   }
 
-  /** Returns the replicas of the replica index. The standby and a demoted member are pending. */
+  /** Returns the replicas of the replica index. Those outside the pipeline are pending. */
   public static List<ReplicaRecord> listReferencedReplicas(BlockRecord block) {
-    if (!block.hasStandby()) {
+    if (!block.hasStandby() && !block.hasSuccessor()) {
       return block.getReplicasList();
     }
     List<ReplicaRecord> replicas = new ArrayList<>(block.getReplicasList());
-    replicas.add(block.getStandby());
+    if (block.hasStandby()) {
+      replicas.add(block.getStandby());
+    }
+    if (block.hasSuccessor()) {
+      replicas.add(block.getSuccessor());
+    }
     if (block.hasDemoted()) {
       replicas.add(block.getDemoted());
     }

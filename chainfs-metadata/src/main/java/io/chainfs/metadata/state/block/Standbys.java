@@ -42,12 +42,13 @@ public final class Standbys {
   }
 
   public static BlockRecord dropStandby(BlockRecord block) {
-    return block.toBuilder().clearStandby().clearDemoted().build();
+    return block.toBuilder().clearStandby().clearDemoted().clearSuccessor().build();
   }
 
-  /** Returns whether the block references the replica as its standby or its demoted member. */
+  /** Returns whether the block references the replica as a standby, successor or demoted member. */
   public static boolean isOutsidePipeline(BlockRecord block, long replicaId) {
     return replicaId == block.getStandby().getReplicaId()
+        || replicaId == block.getSuccessor().getReplicaId()
         || replicaId == block.getDemoted().getReplicaId();
   }
 }

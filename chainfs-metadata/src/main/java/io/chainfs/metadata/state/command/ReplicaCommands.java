@@ -169,6 +169,10 @@ public final class ReplicaCommands {
       tables.blocks.updateBlock(Standbys.dropStandby(block));
       return;
     }
+    if (replicaId == block.getSuccessor().getReplicaId()) {
+      tables.blocks.updateBlock(block.toBuilder().clearSuccessor().build());
+      return;
+    }
     ReplicaRecord replica = Blocks.getReplica(block, replicaId);
     ReplicaRecord.Builder invalid =
         replica.toBuilder().setState(REPLICA_INVALID).setAbsent(isAbsent.test(replica));

@@ -22,23 +22,37 @@ record StandbyCommands(Tables tables) {
         || block.getStandby().getReplicaId() != command.getPreviousReplicaId()) {
       return;
     }
+    long storageId = command.getStorageId();
     BlockRecord.Builder updated = Standbys.dropStandby(block).toBuilder();
     if (command.getKeepStandby()) {
       updated = block.toBuilder().clearDemoted();
-    } else if (canHoldStandby(block, command.getStorageId())) {
-      updated.setStandby(tables.blocks.createReplica(command.getStorageId(), REPLICA_PENDING));
+    } else if (command.getSuccessor()) {
+      updated = block.toBuilder().clearSuccessor();
+      if (tables.counters.getFeatureLevel().allowsStandbySuccessors()
+          && canHoldStandby(block, storageId)
+          && !(block.hasStandby() && sharesHost(block.getStandby(), storageId))) {
+        updated.setSuccessor(tables.blocks.createReplica(storageId, REPLICA_PENDING));
+      }
+    } else if (canHoldStandby(block, storageId)) {
+      updated.setStandby(
+          block.getSuccessor().getStorageId() == storageId
+              ? block.getSuccessor()
+              : tables.blocks.createReplica(storageId, REPLICA_PENDING));
     }
     tables.blocks.updateBlock(updated.build());
   }
 
   /**
    * Returns the new member of a pending pipeline on {@code storageId}, and takes it out of the
-   * standby field of {@code block}.
+   * standby field of {@code block}. A successor on that host is released.
    *
    * @param promoted the promoted member of the pipeline that this one replaces
    */
   ReplicaRecord takeMember(
       BlockRecord.Builder block, long storageId, @Nullable ReplicaRecord promoted) {
+    if (block.hasSuccessor() && sharesHost(block.getSuccessor(), storageId)) {
+      block.clearSuccessor();
+    }
     if (block.hasStandby() && block.getStandby().getStorageId() == storageId) {
       ReplicaRecord member = block.getStandby().toBuilder().setPromoted(true).build();
       block.clearStandby().clearDemoted();
@@ -87,9 +101,13 @@ record StandbyCommands(Tables tables) {
     NodeRecord node = tables.nodes.findNode(storageId);
     return node != null
         && !node.getDecommissioning()
-        && block.getReplicasList().stream()
-            .map(member -> requireNonNull(tables.nodes.findNode(member.getStorageId())))
-            .noneMatch(member -> member.getHost().equals(node.getHost()));
+        && block.getReplicasList().stream().noneMatch(member -> sharesHost(member, storageId));
+  }
+
+  private boolean sharesHost(ReplicaRecord replica, long storageId) {
+    return requireNonNull(tables.nodes.findNode(replica.getStorageId()))
+        .getHost()
+        .equals(requireNonNull(tables.nodes.findNode(storageId)).getHost());
   }
 
   private static boolean isMember(BlockRecord block, ReplicaRecord replica) {

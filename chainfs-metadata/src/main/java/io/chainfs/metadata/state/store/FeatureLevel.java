@@ -41,7 +41,7 @@ public enum FeatureLevel {
 
   /** Omits what levels 2 to 4 have added, because no leader serves below level 4. */
   public static FeatureLevel getRequiredLevel(Command command) {
-    if (command.getChangeObject().hasAccessLimit()) {
+    if (command.getChangeObject().hasAccessLimit() || command.getSetStandby().getSuccessor()) {
       return LEVEL_6;
     }
     FeatureLevel level = getOperationLevel(command);
@@ -279,6 +279,11 @@ public enum FeatureLevel {
   /** An open block can have a standby replica. */
   public boolean allowsStandbys() {
     return isAtLeast(LEVEL_5);
+  }
+
+  /** A standby can stay while its successor copies the block. */
+  public boolean allowsStandbySuccessors() {
+    return isAtLeast(LEVEL_6);
   }
 
   /** Each change of the live tree is stored as an event for watches. */
