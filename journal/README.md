@@ -102,6 +102,7 @@ One file for each design decision, and one in [bugs](bugs) for each class of bug
 - [Connecting a chain before it changes](standby-links.md)
 - [Standbys on a saturated disk](standby-pacing.md)
 - [Standby replicas](standby-replica.md)
+- [Replacing a standby without losing it](standby-successor.md)
 - [The tail of a chain change](chain-change-tail.md)
 - [Invariant checks in the storage node](storage-invariants.md)
 - [The restructuring of 0.5.0: what it did and did not achieve](structure-0.5.0.md)
@@ -345,6 +346,7 @@ One file for each design decision, and one in [bugs](bugs) for each class of bug
 - [A leader with a hung disk or audit log kept leading](bugs/stalled-leader.md)
 - [Stalled readers held a shard's read memory without a limit](bugs/stalled-readers-hold-read-memory.md)
 - [Stalled uploads blocked the gateway and outlived their clients](bugs/stalled-uploads.md)
+- [Standbys and moves waited for ever, or for a hung disk](bugs/standbys-and-moves-wait.md)
 - [The status was Healthy while every node refused new replicas](bugs/status-ignores-open-replica-limit.md)
 - [A recursive delete removed another user's protected files](bugs/subtree-check-skips-entries.md)
 - [A gateway's restart reported a live log as complete](bugs/suspended-log-reported-complete.md)

@@ -12,7 +12,6 @@ The README's known issues list what users can meet. This page has the causes of 
 | `open` on a mount gives `ESTALE` beside replacements | `OPEN` has no signed handle from its `LOOKUP`, so it misses the trashed file, and the kernel retries once. |
 | A rename on a mount that fails with `EDQUOT` ends an idle lease on its destination | The lease is released before the rename. |
 | A mount never evicts directory nodes | `NodeTable` invalidates only files. |
-| Standbys starve on slow flushes, and deferred moves never start | Shown on real processes. Simulated journals of 40 and 80 ms with 200 logs showed neither. |
 | The group stalls behind slow links, with slow syncs, or after electing a member with a backlog | Snapshot chunks share a connection with the probes; a batch has 5 s whatever its size; a term's first entry needs three syncs; `CANDIDATE_ORDER` ignores the applied index. |
 | For a second after a finalization, 0.5.0 still opens a member's directory and changes its log before it exits | The member raises its format only after it has applied the level. |
 | `admin status` omits bytes that only a snapshot has lost | Only `fsck` scans snapshots. |
