@@ -73,6 +73,7 @@ One file for each design decision, and one in [bugs](bugs) for each class of bug
 - [Status page, reloading and key rotation](operations.md)
 - [Lease recovery in a partition](partitioned-lease-recovery.md)
 - [Pipeline setup in one trip through the chain](pipeline-setup.md)
+- [Telling a pause from a freeze on noisy machines](pause-history.md)
 - [Placement: hash rings as copysets](placement.md)
 - [Polls that follow the wait for a core](poll-pacing.md)
 - [A Promela model of the write protocol](protocol-model.md)

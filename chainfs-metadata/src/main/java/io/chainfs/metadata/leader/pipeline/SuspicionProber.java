@@ -99,6 +99,7 @@ public final class SuspicionProber {
                 replaceSuspects(request, silentIds, 0).getSuspectStorageIdsList(), silentIds);
         // A second silent node may be a sign of overload.
         minNanos = Math.min(minNanos, Math.max(silentIds.size() * noiseNanos, copyNanos));
+        minNanos = Math.max(minNanos, pauses.getTimeoutNanos());
       }
       return Math.max(Math.max(floorNanos, minNanos), PEER_FACTOR * peerNanos);
     }
@@ -114,6 +115,18 @@ public final class SuspicionProber {
       return responseNanos.length == 0 ? 0 : responseNanos[Math.max(0, responseNanos.length - 2)];
     }
 
+    /** A pause of the leader, or an overload, delays the peers' answers too. */
+    void recordPause() {
+      if (probesByStorageId.values().stream().allMatch(Probe::isAnswered)) {
+        probesByStorageId.forEach(
+            (storageId, probe) -> {
+              if (probe.getResponseNanos() > PEER_FACTOR * getPeerResponseNanos()) {
+                pauses.recordPause(storageId, probe.getResponseNanos());
+              }
+            });
+      }
+    }
+
     private Probe getProbe(long storageId) {
       return Objects.requireNonNull(probesByStorageId.get(storageId));
     }
@@ -122,6 +135,7 @@ public final class SuspicionProber {
   private final LeaderRuntime runtime;
   private final NodeRegistry registry;
   private final SharedProbes probes;
+  private final PauseHistory pauses = new PauseHistory();
 
   /** No shorter delay counts against a node. */
   private final long floorNanos;
@@ -132,6 +146,8 @@ public final class SuspicionProber {
     this.runtime = runtime;
     this.registry = registry;
     probes = new SharedProbes(runtime, registry, liveness);
+    runtime.schedulePeriodic(
+        LeaderRuntime.TICK_INTERVAL, () -> pauses.updateTimeout(registry.getNodes().size()));
   }
 
   /**
@@ -167,6 +183,7 @@ public final class SuspicionProber {
                     node.getStorageId(),
                     probes.getProbe(node, getWaitNanos(request) / WAIT_PER_PROBE_TIMEOUT)));
     check.probesByStorageId.values().forEach(probe -> probe.addEndListener(check::evaluateProbes));
+    check.probesByStorageId.values().forEach(probe -> probe.addEndListener(check::recordPause));
     check.evaluateProbes();
     return check.result;
   }
