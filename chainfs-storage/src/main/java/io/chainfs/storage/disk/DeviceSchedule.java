@@ -35,7 +35,7 @@ public final class DeviceSchedule {
   }
 
   /** Beyond this wait, slots overlap. It also bounds the effect of a wrong stored value. */
-  private static final long MAX_WAIT_NANOS = Duration.ofMillis(100).toNanos();
+  public static final long MAX_WAIT_NANOS = Duration.ofMillis(100).toNanos();
 
   /** Background work never stops. */
   private static final double MIN_SHARE = 0.03;

@@ -33,6 +33,9 @@ public final class FileWriteQueue {
   private static final int LONG_STEP_BYTES = 2 << 20;
   private static final int RECOVERY_STEP_BYTES = 4 << 20;
 
+  /** Shows the writer progress, but takes little of a device that has no time for it. */
+  private static final int MIN_STEP_BYTES = 256 << 10;
+
   private final EventLoop loop;
   private final Volume volume;
   private final long storageId;
@@ -112,8 +115,7 @@ public final class FileWriteQueue {
     }
     boolean rewrite = workClass == WorkClass.REWRITE;
     boolean logBusy = volume.getQueue().isLogBusy(loop.nanoTime());
-    int stepBytes = logBusy ? SHORT_STEP_BYTES : LONG_STEP_BYTES;
-    stepBytes = workClass == WorkClass.RECOVERY ? RECOVERY_STEP_BYTES : stepBytes;
+    int stepBytes = chooseStepBytes(workClass, logBusy);
     // Filling and freeing the page cache delays flushes. See journal/disk-scheduling.md.
     Directory.Mode mode =
         cacheBypassEnabled && (rewrite || logBusy)
@@ -137,6 +139,19 @@ public final class FileWriteQueue {
     }
     requestTask(workClass);
     return new WriteTask(writes, workClass);
+  }
+
+  private int chooseStepBytes(WorkClass workClass, boolean logBusy) {
+    if (workClass == WorkClass.RECOVERY) {
+      return RECOVERY_STEP_BYTES;
+    }
+    if (!logBusy) {
+      return LONG_STEP_BYTES;
+    }
+    boolean deferrable = workClass == WorkClass.BULK || workClass == WorkClass.REPAIR;
+    return deferrable && volume.getQueue().isOverAllocation(workClass)
+        ? MIN_STEP_BYTES
+        : SHORT_STEP_BYTES;
   }
 
   /** The syncs of unlogged appends fail, so that their writers move to a node with space. */

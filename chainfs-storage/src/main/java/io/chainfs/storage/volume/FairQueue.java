@@ -118,6 +118,15 @@ public final class FairQueue {
     return logBusyEndNanos - nowNanos > 0;
   }
 
+  /**
+   * Returns whether the class's latest task starts only because its wait is bounded, and so exceeds
+   * both the share and the floor.
+   */
+  public synchronized boolean isOverAllocation(WorkClass workClass) {
+    return Objects.requireNonNull(flows.get(workClass)).slotWaitNanos
+        >= DeviceSchedule.MAX_WAIT_NANOS;
+  }
+
   /** Must be called on {@code loop}. The factory may run inside this call. */
   void submit(EventLoop loop, Volume volume, WorkClass workClass, TaskFactory factory) {
     synchronized (this) {

@@ -10,6 +10,7 @@ import io.chainfs.protocol.message.ErrorCode;
 import io.chainfs.protocol.message.Pipeline;
 import io.chainfs.protocol.message.ReplicaLocation;
 import io.chainfs.storage.disk.SimulatedDisk;
+import io.chainfs.storage.replica.Replica;
 import io.chainfs.storage.store.ReplicaStore;
 import io.chainfs.storage.store.ReplicaStores;
 import io.chainfs.transport.rpc.RpcClient;
@@ -17,6 +18,8 @@ import io.chainfs.transport.rpc.RpcServer;
 import io.chainfs.transport.simulation.SimulatedProcess;
 import io.chainfs.transport.simulation.Simulation;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -35,6 +38,7 @@ class ReplicaCopierTest {
   private final Simulation simulation = new Simulation(1);
   private final SimulatedProcess source = simulation.startProcess("source");
   private final RpcServer server = new RpcServer(source.getEventLoop());
+  private final SimulatedDisk dataDisk = new SimulatedDisk("data", 2);
   private ReplicaStore store;
   private ReplicaCopier copier;
 
@@ -52,7 +56,7 @@ class ReplicaCopierTest {
                     index -> target.getEventLoop(),
                     target.getAllocator(),
                     new SimulatedDisk("journal", 1),
-                    List.of(new SimulatedDisk("data", 2)),
+                    List.of(dataDisk),
                     Settings.of(SimulatedDisk.SMALL_STORE_SETTINGS),
                     meters))
             .get(0);
@@ -138,6 +142,31 @@ class ReplicaCopierTest {
     assertThat(purposesByBlockId)
         .isEqualTo(
             Map.of(1L, CopyPurpose.COPY_REPAIR, urgentBlockId, CopyPurpose.COPY_URGENT_REPAIR));
+  }
+
+  @Test
+  void repairReadsWhileAStreamKeepsTheStoreSaturated() throws IOException {
+    Set<Long> requestedOffsets = new TreeSet<>();
+    server.registerWithAttachment(
+        StorageMethods.READ_REPLICA,
+        request -> 0,
+        (peer, request) -> {
+          requestedOffsets.add(request.getOffset());
+          return new CompletableFuture<>();
+        });
+    Replica target = store.createReplica(1, 1, 1);
+    Replica stream = store.createReplica(2, 2, 1);
+    dataDisk.setWritesBlocked(true);
+    ByteBuf packet = Unpooled.wrappedBuffer(new byte[64 << 10]);
+    while (!stream.isSaturated(/* unlogged= */ true)) {
+      stream.append(packet, 0, packet.capacity(), /* unlogged= */ true);
+    }
+
+    var sources = List.of(ReplicaLocation.newBuilder().setAddress(SOURCE_ADDRESS).build());
+    copier.copyForRepair(new ReplicaCopy.Task(target, sources, 1, 4 << 20));
+    simulation.runFor(Duration.ofMillis(1500));
+
+    assertThat(requestedOffsets).containsExactly(0L, 512L << 10);
   }
 
   @Test

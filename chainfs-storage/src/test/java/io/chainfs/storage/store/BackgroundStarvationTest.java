@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.chainfs.protocol.ChainFsException;
 import io.chainfs.protocol.message.ErrorCode;
+import io.chainfs.storage.disk.SimulatedDevice;
 import io.chainfs.storage.replica.Replica;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
@@ -41,6 +42,38 @@ class BackgroundStarvationTest {
     assertThat(measureScrubRate(Duration.ofMillis(2)))
         .as("scrubbed bytes per second")
         .isGreaterThan(14 << 20);
+  }
+
+  /** The log needs 20 MB/s. Steps of 1 MiB would take all that it leaves of 24 MB/s. */
+  @Test
+  void streamTakesLittleOfASaturatedDevice() throws ChainFsException {
+    StoreFixture fixture = createFixture(0);
+    fixture.settings.put("storage.journal.size", "256MiB");
+    fixture.settings.put("storage.journal.max.size", "256MiB");
+    fixture.startStore();
+    Duration syncLatency = Duration.ofNanos(300_000);
+    var device = new SimulatedDevice(fixture.simulation, 200_000_000, syncLatency);
+    fixture.journalDisk.setDevice(device);
+    Replica log = fixture.createReplica(1, 10, false);
+    Replica stream = fixture.createReplica(2, 10, true);
+    appendLog(fixture, log, 1000, Duration.ofSeconds(2));
+    device.setSpeed(24_000_000, Duration.ofMillis(5));
+    StoreFixture.appendContent(stream, 40 << 20, true);
+    appendLog(fixture, log, 20_000, Duration.ofSeconds(1));
+
+    long startLength = stream.getDurableLength();
+    appendLog(fixture, log, 20_000, Duration.ofSeconds(2));
+
+    assertThat((stream.getDurableLength() - startLength) / 2).isBetween(500_000L, 1_500_000L);
+  }
+
+  private static void appendLog(
+      StoreFixture fixture, Replica log, int bytesPerMillisecond, Duration duration)
+      throws ChainFsException {
+    for (long count = duration.toMillis(); count > 0; count--) {
+      StoreFixture.appendContent(log, bytesPerMillisecond, false);
+      fixture.simulation.runFor(Duration.ofMillis(1));
+    }
   }
 
   /** The journal shares a device whose operations take 4 ms. The least rate is 16 MiB/s. */
