@@ -52,6 +52,8 @@
     <argLine>--enable-native-access=ALL-UNNAMED -Dsun.misc.unsafe.memory.access=allow</argLine>
     <!-- One test JVM per eight cores, because a test may run a cluster of ten processes. -->
     <forkCount>0.125C</forkCount>
+    <!-- The cores for which a real-process test sizes its clusters; -1 means all. -->
+    <it.core.count>-1</it.core.count>
     <!-- Lets -Dtest and -Dit.test name a class that only one module has. -->
     <surefire.failIfNoSpecifiedTests>false</surefire.failIfNoSpecifiedTests>
     <failsafe.failIfNoSpecifiedTests>false</failsafe.failIfNoSpecifiedTests>
@@ -383,6 +385,7 @@
         <artifactId>maven-failsafe-plugin</artifactId>
         <version>${surefire.version}</version>
         <configuration>
+          <argLine>${argLine} -XX:ActiveProcessorCount=${it.core.count}</argLine>
           <systemPropertyVariables>
             <logback.configurationFile>${test.logback.file}</logback.configurationFile>
             <jqwik.database>${project.build.directory}/jqwik-database</jqwik.database>
