@@ -104,6 +104,6 @@ final class BrowserTab implements WebSocket.Listener, AutoCloseable {
   }
 
   private String readText() throws IOException {
-    return evaluateScript("document.body.innerText");
+    return evaluateScript("document.readyState == 'loading' ? '' : document.body.innerText");
   }
 }

@@ -38,9 +38,13 @@ import org.junit.jupiter.params.provider.ValueSource;
 class MonitoringIT {
   private static final Duration TIMEOUT = Duration.ofSeconds(60);
 
+  /** A killed node must stay unreachable, not dead, while a browser renders the page. */
   @RegisterExtension
   static final ClusterFixture CLUSTER =
-      new ClusterFixture(4, 3, Map.of("storage-0:node.rack", "<u>rack", "lease.timeout", "12s"));
+      new ClusterFixture(
+          4,
+          3,
+          Map.of("storage-0:node.rack", "<u>rack", "lease.timeout", "12s", "repair.delay", "600s"));
 
   private final HttpClient httpClient = HttpClient.newHttpClient();
   private final LocalCluster cluster = CLUSTER.getCluster();
