@@ -137,7 +137,6 @@
         <configuration>
           <systemPropertyVariables>
             <chainfs.distribution>${project.build.directory}/chainfs-${project.version}.tar.gz</chainfs.distribution>
-            <chainfs.installation>${project.build.directory}/installation-${surefire.forkNumber}</chainfs.installation>
           </systemPropertyVariables>
         </configuration>
       </plugin>

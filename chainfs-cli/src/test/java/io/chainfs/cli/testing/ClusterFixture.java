@@ -40,7 +40,9 @@ public final class ClusterFixture
 
   public ClusterFixture(
       int storageNodeCount, int metadataNodeCount, Map<String, String> settings, boolean tls) {
-    Map<String, String> defaults = Map.of("storage.journal.size", "8MiB");
+    // With the default cache, a restart needs free memory that concurrent tests may have taken.
+    Map<String, String> defaults =
+        Map.of("storage.journal.size", "8MiB", "storage.cache.size", "256MiB");
     spec =
         new ClusterSpec(storageNodeCount, metadataNodeCount, ClusterSpec.ANY_PORT, defaults, tls)
             .withSettings(settings);

@@ -1,6 +1,8 @@
 package io.chainfs.cli.testing;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.WRITE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.DeserializationFeature;
@@ -8,6 +10,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.chainfs.bench.support.Directories;
 import java.io.IOException;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -19,7 +22,7 @@ import java.util.stream.Stream;
 /** Runs {@code bin/chainfs} of the packaged distribution. Requires Failsafe. */
 public final class CommandRunner {
   private static final Path INSTALLATION_DIRECTORY =
-      Path.of(System.getProperty("chainfs.installation", "target/installation")).toAbsolutePath();
+      Path.of("target/installation").toAbsolutePath();
   private static boolean installed;
 
   private final Map<String, String> environment;
@@ -126,21 +129,36 @@ public final class CommandRunner {
     return new ObjectMapper().enable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS).readTree(text);
   }
 
+  /** All test JVMs share one installation, because its class archive takes long to create. */
   private static synchronized void installDistribution() throws IOException {
     if (installed) {
       return;
     }
+    Path distributionFile = Path.of(System.getProperty("chainfs.distribution"));
+    Path markerFile =
+        INSTALLATION_DIRECTORY.resolve(
+            "installed-" + Files.getLastModifiedTime(distributionFile).toMillis());
+    try (FileChannel lockFile =
+        FileChannel.open(Path.of(INSTALLATION_DIRECTORY + ".lock"), CREATE, WRITE)) {
+      lockFile.lock();
+      if (!Files.exists(markerFile)) {
+        extractDistribution(distributionFile);
+      }
+      installed = true;
+      // The first command also creates the class archive, and says so on standard error.
+      new CommandRunner(Map.of()).expectSuccess("--version");
+      Files.writeString(markerFile, "");
+    }
+  }
+
+  private static void extractDistribution(Path distributionFile) throws IOException {
     Directories.deleteRecursively(INSTALLATION_DIRECTORY);
     Files.createDirectory(INSTALLATION_DIRECTORY);
     Process tar =
-        new ProcessBuilder(
-                "tar", "-xzf", System.getProperty("chainfs.distribution"), "--strip-components=1")
+        new ProcessBuilder("tar", "-xzf", distributionFile.toString(), "--strip-components=1")
             .directory(INSTALLATION_DIRECTORY.toFile())
             .start();
     String errorOutput = new String(tar.getErrorStream().readAllBytes(), UTF_8);
     assertThat(tar.onExit().join().exitValue()).as(errorOutput).isZero();
-    installed = true;
-    // The first command also creates the class archive, and says so on standard error.
-    new CommandRunner(Map.of()).expectSuccess("--version");
   }
 }
