@@ -265,6 +265,19 @@ class MetadataServiceTest {
   }
 
   @Test
+  void creationOvertakesABurstOfDeepPaths() {
+    List<CompletableFuture<OpenWriterResponse>> deepFiles =
+        IntStream.range(0, 16)
+            .mapToObj(index -> createFile("/" + index + "/d".repeat(200)))
+            .toList();
+
+    simulation.await(createFile("/shallow"));
+
+    assertThat(deepFiles.stream().filter(CompletableFuture::isDone).count()).isLessThanOrEqualTo(2);
+    deepFiles.forEach(simulation::await);
+  }
+
+  @Test
   void pipelineCommitOvertakesABurstOfCloses() {
     List<OpenWriterResponse> writers =
         IntStream.range(0, 1000)

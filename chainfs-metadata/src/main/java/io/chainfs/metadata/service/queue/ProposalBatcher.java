@@ -40,7 +40,7 @@ public final class ProposalBatcher {
   private static final Duration MAX_ELAPSED_TIME = Duration.ofMinutes(1);
 
   private record Proposal(
-      Command command, ClassQueue queue, CompletableFuture<CommandResult> future) {}
+      Command command, int cost, ClassQueue queue, CompletableFuture<CommandResult> future) {}
 
   private record Batch(
       long proposalId,
@@ -51,7 +51,7 @@ public final class ProposalBatcher {
   private static final class ClassQueue {
     final Queue<Proposal> proposals = new ArrayDeque<>();
     long byteCount;
-    int inFlightCount;
+    int inFlightCost;
   }
 
   private final ServiceDependencies dependencies;
@@ -96,12 +96,14 @@ public final class ProposalBatcher {
               "request size is %d bytes, above the limit of %d"
                   .formatted(commandBytes, MAX_COMMAND_BYTES)));
     }
-    ClassQueue queue = queues.computeIfAbsent(requestClass, unused -> new ClassQueue());
-    if (queue.proposals.size() >= requestClass.queueCapacity
+    int cost = CommandCost.estimateCost(command);
+    RequestClass queueClass = cost >= CommandCost.MIN_BULK_COST ? RequestClass.BULK : requestClass;
+    ClassQueue queue = queues.computeIfAbsent(queueClass, unused -> new ClassQueue());
+    if (queue.proposals.size() >= queueClass.queueCapacity
         || queue.byteCount + commandBytes > MAX_QUEUE_BYTES) {
-      return dependencies.metrics().rejectRequest(requestClass);
+      return dependencies.metrics().rejectRequest(queueClass);
     }
-    Proposal proposal = new Proposal(command, queue, new CompletableFuture<>());
+    Proposal proposal = new Proposal(command, cost, queue, new CompletableFuture<>());
     queue.proposals.add(proposal);
     queue.byteCount += commandBytes;
     scheduleFlush();
@@ -130,7 +132,7 @@ public final class ProposalBatcher {
     for (int index = 0; index < results.size(); index++) {
       CommandResult result = results.get(index);
       Proposal proposal = batch.proposals().get(index);
-      proposal.queue().inFlightCount--;
+      proposal.queue().inFlightCost -= proposal.cost();
       CompletableFuture<CommandResult> future = proposal.future();
       if (result.hasError()) {
         future.completeExceptionally(new ChainFsException(result.getError()));
@@ -182,19 +184,21 @@ public final class ProposalBatcher {
     int entryBytes = 0;
     for (Map.Entry<RequestClass, ClassQueue> entry : queues.entrySet()) {
       ClassQueue queue = entry.getValue();
-      int countLimit = proposals.size() + entry.getKey().commandQuota;
+      int remainingCost = entry.getKey().commandQuota;
       int byteLimit = entryBytes + entry.getKey().byteQuota;
       while (!queue.proposals.isEmpty()
-          && proposals.size() < countLimit
-          && queue.inFlightCount < entry.getKey().maxInFlightCount
+          && remainingCost > 0
+          && queue.inFlightCost < entry.getKey().maxInFlightCount
           && entryBytes < byteLimit) {
         int commandBytes = queue.proposals.element().command().getSerializedSize();
         if (entryBytes + commandBytes > MAX_COMMAND_BYTES) {
           break;
         }
-        proposals.add(queue.proposals.remove());
+        Proposal proposal = queue.proposals.remove();
+        proposals.add(proposal);
+        remainingCost -= proposal.cost();
         queue.byteCount -= commandBytes;
-        queue.inFlightCount++;
+        queue.inFlightCost += proposal.cost();
         entryBytes += commandBytes;
       }
     }

@@ -1,0 +1,8 @@
+# A burst of deep paths stalled the metadata group
+
+- **Found by** a model tester. 256 threads each created 255 nested directories. One entry took 8 to 9 s to apply, and a log waited 14 to 32 s for its next block.
+- **Cause.** Such a call takes about 90 ms, because each new directory updates and resolves all its ancestors. The batcher counted it as one command of 64 per entry and 256 in flight.
+- **Fix.** `CommandCost` charges a command that may create directories by the square of its depth. From 64 components on, it queues with the bulk commands, so other mutations overtake it. The log's format and its replay are unchanged.
+- **Test.** `MetadataServiceTest.creationOvertakesABurstOfDeepPaths` fails without the fix.
+- **Cost.** The estimate assumes that all directories are missing. Creations with parents below 64 existing directories have at most 8 in flight.
+- **Open.** One call is still quadratic (`DeepDirectoryCostTest`). Multipart completions and truncations still count as one command.
