@@ -228,6 +228,12 @@ class RestoreScenarioTest extends Scenario {
       cluster.getStorageHosts().get(3).start();
     }
 
+    // The damaged journal waits for an operator, and alone it needs an accepted loss.
+    simulation.runFor(Duration.ofSeconds(5));
+    assertThat(host.isReady()).isFalse();
+    host.getOperator().watchHost(/* acceptDataLoss= */ false);
+    simulation.runFor(Duration.ofSeconds(10));
+    assertThat(host.isReady()).isEqualTo(!restored);
     host.getOperator().watchHost(/* acceptDataLoss= */ restored);
     simulation.runUntil(host::isReady);
     simulation.await(cluster.getDefaultClient().getClient().createDirectories("/later", 0755));

@@ -10,6 +10,7 @@ import io.chainfs.protocol.NamespaceMethods;
 import io.chainfs.protocol.SnapshotMethods;
 import io.chainfs.protocol.message.CheckFileRequest;
 import io.chainfs.protocol.message.Empty;
+import io.chainfs.protocol.message.ErrorCode;
 import io.chainfs.protocol.message.LocatedBlock;
 import io.chainfs.protocol.message.PathRequest;
 import io.chainfs.protocol.message.SetSnapshotScheduleRequest;
@@ -182,7 +183,8 @@ class SnapshotScenarioTest extends Scenario {
     simulation.await(startSnapshot());
     simulation.await(client.getClient().delete(file.getPath(), /* recursive= */ false));
     // The write itself fails if the writer has already learned of the deletion.
-    simulation.awaitFailure(file.startWrite(1).thenCompose(written -> file.startFlush(0)));
+    var flush = file.startWrite(1).thenCompose(written -> file.startFlush(0));
+    assertThat(simulation.awaitFailure(flush).getCode()).isEqualTo(ErrorCode.LEASE_LOST);
     for (StorageHost member : chain) {
       member.crash();
       simulation.runFor(REPAIR_DURATION);

@@ -212,6 +212,28 @@ class StoreFaultTest {
   }
 
   @Test
+  void flippedBitOfLoggedBytesDamagesOnlyItsOpenReplica() throws Exception {
+    long storageId = fixture.store.getStorageId();
+    Replica open = fixture.createReplica(1, 9000, true);
+    fixture.createFinalizedReplica(2, 9000);
+    fixture.appendDurably(open, 300, false);
+
+    fixture.registerStore();
+    fixture.losePower();
+    fixture.flipBitOfLoggedBytes(1, 9000);
+    fixture.openStore();
+    fixture.restartAfterPowerLoss();
+
+    assertThat(fixture.store.isJournalLost()).isFalse();
+    assertThat(fixture.store.getStorageId()).isEqualTo(storageId);
+    assertThat(fixture.store.getClusterId()).isEqualTo(StoreFixture.CLUSTER_ID);
+    fixture.registerStore();
+    fixture.restartAfterPowerLoss();
+    assertOnlyUnavailable(List.of(1L));
+    fixture.assertIntact(2, 9000);
+  }
+
+  @Test
   void journalOlderThanTheMarkersCountsAsLostUntilRegistration() throws Exception {
     Replica open = fixture.createReplica(1, 9000, true);
     SimulatedDisk.Snapshot snapshot = fixture.journalDisk.takeSnapshot();
