@@ -160,6 +160,7 @@ One file for each design decision, and one in [bugs](bugs) for each class of bug
 - [Decommissions in a partition confirmed a deletion whose writer still flushed](bugs/decommission-confirms-unfenced-deletion.md)
 - [A decommission waited for a pipeline that no writer had opened](bugs/decommission-waits-for-unopened-pipeline.md)
 - [A decommissioned node returned as healthy](bugs/decommissioned-node-returns.md)
+- [A burst of deep paths stalled the metadata group](bugs/deep-paths-stall-the-group.md)
 - [Defects that remain until an upgrade is finalized](bugs/defects-before-finalization.md)
 - [A delayed heartbeat invalidated an intact open replica](bugs/delayed-heartbeat-invalidates-replica.md)
 - [Closing a Hadoop file system fenced its own stream](bugs/delete-on-exit-fences-own-stream.md)
@@ -345,6 +346,7 @@ One file for each design decision, and one in [bugs](bugs) for each class of bug
 - [An older or absent crl.pem made a revoked certificate valid again](bugs/stale-revocation-list.md)
 - [A stalled `chainfs append` ignored SIGTERM](bugs/stalled-append-ignores-sigterm.md)
 - [A leader with a hung disk or audit log kept leading](bugs/stalled-leader.md)
+- [A deferred move kept a stalled member in its chain](bugs/stalled-member-stays.md)
 - [Stalled readers held a shard's read memory without a limit](bugs/stalled-readers-hold-read-memory.md)
 - [Stalled uploads blocked the gateway and outlived their clients](bugs/stalled-uploads.md)
 - [Standbys and moves waited for ever, or for a hung disk](bugs/standbys-and-moves-wait.md)

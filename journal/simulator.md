@@ -119,6 +119,21 @@ These are the failures of the seeds from 70,000,001 on.
   so at most two damaged machines lost all three replicas. A copy now keeps its original's host name.
 - Seed 603750 found a read that the fair queue was delaying when the store closed. It never completed; `close` now waits for it.
 
+## Slow and saturated disks
+
+The simulator had found none of the stalls behind disks, for two reasons. Its random runs bound no stall. And a task ran in one instant, with its latency added around it, so the fair queue and the throttle measured a duration of 0.
+
+`SimulatedDevice` has a sustained rate and a sync latency, and advances the clock inside a task. `SlowDiskRun` draws a layout of directories, a job that saturates them, a fault of one disk or of all, and perhaps a kill.
+It bounds every stall of four logs. `-DslowDiskSeedCount` raises its 24 seeds.
+
+| Finding | Outcome |
+|---|---|
+| A deferred move delayed the replacement of a hung member, and kept one without credit | [Fixed](bugs/stalled-member-stays.md) |
+| Without a ready standby, a hung journal costs 1.3 to 2.0 s, although the copy takes 40 ms | Open. A wait for a disk justifies no early copy, and after 1 s the member reports its wait only once a second. |
+| A chain change whose target is slow, or has a full journal, took up to 4.5 s | Open. A copy is [abandoned](copy-progress.md) only after 5 s, so such runs have a bound of 8 s instead of 3. |
+
+The devices sustain only 12 MB/s, to keep a run short. One background write of 1 MiB therefore delays a journal far longer than on a real disk.
+
 ## The time of `PlantedBugTest`
 
 It took 860 to 950 s of a CI run. A profile of the simulator was flat. 25 of the 27 searches end within 80 seeds, of about 0.4 s each.

@@ -3,8 +3,10 @@ package io.chainfs.simulation.scenario;
 import io.chainfs.client.internal.write.FileWriter;
 import io.chainfs.simulation.cluster.ClientHost;
 import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 
 /** Tasks that each write one file after another, as fast as the cluster accepts them. */
@@ -13,9 +15,11 @@ final class FileJob {
   private final String directory;
   private final byte[] content;
   private final boolean flushing;
+  private final Queue<String> closedPaths = new ArrayDeque<>();
   private final List<Throwable> errors = new ArrayList<>();
   private int createdCount;
   private int closedCount;
+  private int retainedCount = Integer.MAX_VALUE;
   private int runningTaskCount;
   private boolean stopped;
 
@@ -29,6 +33,11 @@ final class FileJob {
     for (int index = 0; index < taskCount; index++) {
       writeNextFile();
     }
+  }
+
+  /** Makes the job delete all but its latest {@code count} files. */
+  void setRetainedCount(int count) {
+    retainedCount = count;
   }
 
   int getClosedCount() {
@@ -52,11 +61,13 @@ final class FileJob {
       runningTaskCount--;
       return;
     }
+    String path = directory + "/" + createdCount++;
     client
-        .create(directory + "/" + createdCount++, 0)
+        .create(path, 0)
         .thenCompose(opened -> writeFile(opened.writer()))
+        .thenCompose(length -> retainFile(path))
         .whenComplete(
-            (length, error) -> {
+            (unused, error) -> {
               if (error == null) {
                 closedCount++;
               } else {
@@ -65,6 +76,13 @@ final class FileJob {
               }
               writeNextFile();
             });
+  }
+
+  private CompletableFuture<?> retainFile(String path) {
+    closedPaths.add(path);
+    return closedPaths.size() > retainedCount
+        ? client.getClient().delete(closedPaths.remove(), /* recursive= */ false)
+        : CompletableFuture.completedFuture(null);
   }
 
   private CompletableFuture<Long> writeFile(FileWriter writer) {

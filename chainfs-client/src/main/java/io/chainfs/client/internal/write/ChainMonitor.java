@@ -126,6 +126,25 @@ final class ChainMonitor {
   }
 
   /**
+   * Blames the members that ask to leave and have withheld credit for as long as a disk may stall.
+   * Without that request, the leader sees no fault, and other nodes may be just as overloaded.
+   */
+  @Nullable ChainFault findWithheldCredit(
+      int leavingMask, long finalNanos, IntToLongFunction queueNanos) {
+    int memberMask = 0;
+    for (int index = 0; index < Limits.REPLICA_COUNT; index++) {
+      long withheldNanos = Math.min(getWaitNanos(), queueNanos.applyAsLong(index));
+      memberMask |= withheldNanos >= DISK_TIMEOUT_FACTOR * finalNanos ? 1 << index : 0;
+    }
+    memberMask &= leavingMask;
+    return memberMask == 0
+        ? null
+        : new ChainFault(
+                ChainFault.Kind.STALLED, pipeline, memberMask, ErrorCode.TIMEOUT, "no credit")
+            .withWait(getWaitNanos(), /* early= */ false);
+  }
+
+  /**
    * Blames the targets of a running copy that should be abandoned.
    *
    * @param sendLimit the latest credit, which is the copied length unless a node of 0.4.0 copies

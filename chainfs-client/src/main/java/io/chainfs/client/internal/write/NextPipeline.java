@@ -50,6 +50,9 @@ final class NextPipeline {
   /** Before this time, a replacement that is not early is not repeated. */
   private long retryNanos;
 
+  /** Whether a planned move has set that time. It then delays no replacement for a stall. */
+  private boolean moveDeferred;
+
   /** Counts the changes of state, so that the results of abandoned steps are ignored. */
   private int transitionCount;
 
@@ -119,7 +122,9 @@ final class NextPipeline {
   boolean requestReplacement(ChainFault newSuspicion) {
     boolean due =
         state == State.IDLE
-            && (newSuspicion.isEarly() || context.loop().nanoTime() - retryNanos >= 0);
+            && (newSuspicion.isEarly()
+                || (moveDeferred && !newSuspicion.isPlanned())
+                || context.loop().nanoTime() - retryNanos >= 0);
     if (due) {
       suspicion = newSuspicion;
       suspicionRefuted = false;
@@ -203,6 +208,7 @@ final class NextPipeline {
       timeout.recordDeclined(suspicion);
     } else if (suspicion != null) {
       retryNanos = context.loop().nanoTime() + addJitter(REPLACEMENT_RETRY_MILLIS).toNanos();
+      moveDeferred = suspicion.isPlanned();
     }
   }
 

@@ -129,6 +129,7 @@ final class PipelineStream implements StreamLinks.Listener {
   /** Returns the reason to leave this chain, if any. */
   @Nullable ChainFault findFault(long earlyNanos, long finalNanos) {
     ChainFault fault = failure;
+    int leavingMask = AckFrames.getLeavingMembers(links.getFlags());
     if (fault == null && delayed && isAwaitingAck()) {
       fault =
           monitor.findSuspicion(
@@ -138,11 +139,13 @@ final class PipelineStream implements StreamLinks.Listener {
               (links.getFlags() & AckFrames.COPYING) != 0,
               links::getDiskNanos,
               links::getQueueNanos);
+      if (fault == null && leavingMask != 0 && isAwaitingOnlyCredit()) {
+        fault = monitor.findWithheldCredit(leavingMask, finalNanos, links::getQueueNanos);
+      }
     }
     if (fault != null) {
       return request.getFanOut() ? fault.toFanOut() : fault;
     }
-    int leavingMask = AckFrames.getLeavingMembers(links.getFlags());
     return leavingMask == 0
         ? null
         : new ChainFault(
