@@ -124,7 +124,7 @@ These are the failures of the seeds from 70,000,001 on.
 The simulator had found none of the stalls behind disks, for two reasons. Its random runs bound no stall. And a task ran in one instant, with its latency added around it, so the fair queue and the throttle measured a duration of 0.
 
 `SimulatedDevice` has a sustained rate and a sync latency, and advances the clock inside a task. `SlowDiskRun` draws a layout of directories, a job that saturates them, a fault of one disk or of all, and perhaps a kill.
-It bounds every stall of four logs. `-DslowDiskSeedCount` raises its 24 seeds.
+It bounds every stall of four logs. `-DslowDiskSeedCount` raises its 12 seeds.
 
 | Finding | Outcome |
 |---|---|

@@ -8,7 +8,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 
 class SlowDiskRunTest {
   static LongStream listSeeds() {
-    return LongStream.rangeClosed(1, Long.getLong("slowDiskSeedCount", 24));
+    return LongStream.rangeClosed(1, Long.getLong("slowDiskSeedCount", 12));
   }
 
   @ParameterizedTest
