@@ -27,6 +27,21 @@ The testers rejected several changes as looser. `OverloadSilenceScenarioTest` ha
 - `MetadataServiceTest` accepts tokens with and without a user. Only `AuthorizationIT` checks the binding.
 - A tester found four of the mount's tests and one case of `ObjectTest` looser. Nobody has checked them again.
 
+### A second check of four files
+
+A model that wrote none of these changes read them from 8ce9f3bd to 3e688dd7.
+
+| File | Verdict | Action |
+|---|---|---|
+| `StoreFaultTest` | Looser. A zeroed page replaced the flipped bit, so no test flipped a bit in the record of an open replica that has a file, and restarted twice. | `flippedBitOfLoggedBytesDamagesOnlyItsOpenReplica` has the old fault and checks, but requires that the journal is not lost. |
+| `SnapshotScenarioTest` | Slightly looser. Any error of the write now passed too. No flush can succeed, as before. | The error must be `LEASE_LOST`. |
+| `RestoreScenarioTest` | Stricter about the witnesses. But its new operator accepted a loss without showing that one was needed. | The node must wait for the operator, and only the restored case for the accepted loss. |
+| `DiskOperator` | Looser, and not restored. | See below. |
+
+The old operator never overrode a refusal, so each needless one failed `Liveness`. A refusal for a quarantined replica is new and intended, so that operator cannot return.
+The new one purges the whole quarantine, which can hide a replica that would never expire. It also overrides a refusal that outlasts a purge, which can hide a needless refusal.
+The checks of durability are unaffected. How often each override occurs was not counted.
+
 ## Runs
 
 | Check | Code | Result |
