@@ -165,6 +165,7 @@ One file for each design decision, and one in [bugs](bugs) for each class of bug
 - [A delayed heartbeat invalidated an intact open replica](bugs/delayed-heartbeat-invalidates-replica.md)
 - [Closing a Hadoop file system fenced its own stream](bugs/delete-on-exit-fences-own-stream.md)
 - [A deletion was reported before its writer was fenced](bugs/deletion-reported-before-fence.md)
+- [A denied directory hid its changes from a sync's lag and from `tail -F`](bugs/denied-directory-hides-changes.md)
 - [A node whose address another had taken counted as retired](bugs/displaced-node-counts-as-retired.md)
 - [`get -f` dropped the local file's ACL](bugs/download-drops-acl.md)
 - [Empty replica files displaced an intact copy](bugs/empty-files-displace-intact-copy.md)
@@ -248,6 +249,7 @@ One file for each design decision, and one in [bugs](bugs) for each class of bug
 - [A change of members left the group without a leader](bugs/membership-change-ends-group.md)
 - [The mirror's lag was no upper bound](bugs/mirror-lag-understated.md)
 - [A mirror lost or kept the wrong copy, and `sync` exited 0](bugs/mirror-loses-renamed-copies.md)
+- [After a `concat`, a mirror trashed bytes that the source still had](bugs/mirror-trashes-concatenated-bytes.md)
 - [Two concurrent `mkdir` commands both succeeded](bugs/mkdir-succeeds-twice.md)
 - [A mount confirmed bytes that it had not stored](bugs/mount-confirms-unstored-bytes.md)
 - [A deletion on a mount destroyed what a log had flushed after its copy](bugs/mount-deletion-loses-log.md)

@@ -6,28 +6,25 @@ The README's known issues list what users can meet. This page has the causes of 
 
 | Bug | Cause |
 |---|---|
-| A `concat` trashes mirrored bytes early | `RenameSync.removeEntry` finds no original of a source, and deletes its copy while the target's job still waits. It could wait for the job of the same command's `close`. |
-| The lag omits a denied directory, and `tail -F` misses a rotation there | Watches hide those events, and only `LogTreeTracker` asks for `report_permissions`. |
-| Members without the current `crl.pem` accept a revoked certificate after a restore, or without a quorum | A backup lacks later revocations, although the nodes know them, and a member applies its log's tail only under a leader. The restore's survey could collect them. |
 | `open` on a mount gives `ESTALE` beside replacements | `OPEN` has no signed handle from its `LOOKUP`, so it misses the trashed file, and the kernel retries once. |
 | A rename on a mount that fails with `EDQUOT` ends an idle lease on its destination | The lease is released before the rename. |
 | A mount never evicts directory nodes | `NodeTable` invalidates only files. |
 | The group stalls behind slow links, with slow syncs, or after electing a member with a backlog | Snapshot chunks share a connection with the probes; a batch has 5 s whatever its size; a term's first entry needs three syncs; `CANDIDATE_ORDER` ignores the applied index. |
 | For a second after a finalization, 0.5.0 still opens a member's directory and changes its log before it exits | The member raises its format only after it has applied the level. |
 | `admin status` omits bytes that only a snapshot has lost | Only `fsck` scans snapshots. |
-| Before the finalization, several fixes are partial | A mount truncates in two mutations, S3 deletes open logs permanently, a connector's deletion is decided just before its commit, and a deletion can revive a revoked handle. |
+| Before the finalization, several fixes are partial | A mount truncates in two mutations, S3 deletes open logs permanently, a connector's deletion is decided just before its commit, and a deletion can revive a revoked handle. Without a trash, connectors delete open files. A sync and `tail -F` miss that a public directory has become private, and a multipart completion recreates such a directory as public. |
 
 The stalls that only the record of 0.5.0 admits are unexamined, apart from [an idle directory that stayed slow](bugs/background-starvation.md). `TCP_USER_TIMEOUT` is still unset.
 
 ## Leads
 
-- Damage in one shard's journal gives up the open replicas of all shards.
+- Damage in one shard's journal gives up the open replicas of all shards, because `journal_lost` describes the whole node in the journal, the registration and the leader's record.
 - Once, on saturated cores, a group had no leader for 60 s after a move of a member and a kill of all. Ten repetitions recovered, and the logs were not kept.
 - Once, SIGTERM handed the leadership to a member that had just restarted, and nothing was served for 18 s. Once, a flush took 30 s during rolling kills on overloaded cores.
 - Hung reads on one disk mark the whole node as hung. A lease recovery may wait for replicas on a disk that was replaced without a restart.
 - `fsck DIRECTORY` omits a snapshot's deleted file while its recovery is pending. `quarantine --export` omits nodes that became unreachable before their first comparison.
 - The restore of an old backup sets the slewed clock back, which delays the expiry of all later files with explicit times. A primary whose clock is behind may make a mirror omit new files. A single sync may leave a read-only directory's mode widened.
 - Flink's restore misses a target whose directory is in the trash.
-- A multipart completion recreates a renamed private directory with mode 0755, and a copy out of a private bucket gets no access limit.
+- A copy out of a private bucket gets no access limit. As with `cp`, only the file's own mode counts.
 - With TLS, administrators cannot abort other users' uploads.
 - A Python directory follower beyond 100,000 files fails at its next reconnect. A signal handler that joins writer threads may deadlock. A delayed resume can reopen a closed file.

@@ -6,7 +6,9 @@
 
 **Fix.** These deletions set `trash_if_written`. At the commit, an entry that is or contains a file with an active, suspended or appending writer moves to the trash.
 A status before the deletion would race with a new writer. Below level 6 the leader decides just before it proposes, which leaves that small window.
-Refusing was rejected, because Hadoop's contract and job clean-ups delete open files. With `trash.retention=0s` the deletion stays permanent.
+Refusing was rejected, because Hadoop's contract and job clean-ups delete open files.
+With `trash.retention=0s`, the deletion of a file with a writer is refused at the commit, from level 6, which covers the shell's overwrite and a move by copying. `DisabledTrashScenarioTest` failed before.
+A directory is then still deleted permanently, because a job's clean-up would otherwise fail on the open files of its killed tasks.
 
 **Test.** `FsShellIT.overwriteAndDeletionKeepAnOpenLogInTheTrash`, `FlinkFileSystemIT.overwriteAndDeletionMoveAnOpenFileToTheTrash` and `Level6NamespaceTest`.
 

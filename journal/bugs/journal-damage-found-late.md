@@ -11,3 +11,5 @@
 - **Tests.** `JournalDamageTest` and `DamagedJournalScenarioTest`. `StoreFaultTest`'s lost journal now has a zeroed page, because a flipped data bit no longer loses it.
 - **Cost.** A node with a damaged journal waits for `accept-directories`. Each shard reads up to its replay range per hour.
 - **Open.** A batch whose header or state records are destroyed may have held a stamp or the last bytes of any open replica, so the node gives up all of them. `openReplicaOutlastsALostBatchOfAnotherReplica` is an expected failure. A log is lost only if that happens on all three nodes between two verifications, and all three restart.
+- **Why replay cannot fix it.** Later contiguous records of a replica prove that it lost no bytes, but not that it lost no stamp: a journal whose destroyed page held a fence equals one whose page held another replica's data.
+  Keeping the replica would let a fenced writer append. A fix needs each state record in two batches, and a loss that is reported for single replicas; neither was built.

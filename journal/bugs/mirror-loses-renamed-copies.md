@@ -19,7 +19,8 @@ A user's sync also could not delete its copy of nested read-only directories, an
 With `--no-owner`, a copy had its original's group bits under another group. It now gets only the bits that the original gives both its group and others, and its permissions change before an append.
 
 A model tester found two faults in this fix. It renamed a file that an application was writing in the mirror; an open file is now taken over first, which refuses that (`neverRenamesTheFileOfAnApplicationInTheDestination`).
-And the tag of an open log's copy survived another program's append. A single sync now includes the length. The tag that `--follow` sets cannot, so CRCs still decide for such a copy.
+And the tag of an open log's copy survived another program's append. A single sync now includes the length. The tag that `--follow` sets cannot, so its low bits hold the copy's edit count, which every further writer raises.
+`replacesTheCopyOfALogToWhichAnotherProgramHasAppended` failed without that. Comparing bytes for all such copies would transfer every open log again at each restart.
 
 ## Options for renames
 
@@ -36,7 +37,7 @@ An entry that is in the way, and has an original elsewhere, gets a temporary nam
 - Each deleted or replaced copy costs one lookup in the source. The first scan after the finalization sets the origin ID of every copy.
 - Each copy's inode has ten more bytes.
 
-A concat is no rename: the copies of its sources can go to the trash before its target's copy has their bytes. The lag then covers the concat, not the age of those bytes.
+A concat is no rename, and has [its own fix](mirror-trashes-concatenated-bytes.md).
 
 ## Tests
 

@@ -18,6 +18,7 @@ Without a trash, `DeletionGuard` refuses a file with a writer, and once a file t
 | Always compare with the last read | Built first, except after a failed rename. A model tester hid the growth with `tail`, so every read within an hour counts too. |
 
 **Remaining, without a trash.** A log loses its late bytes if it is closed before the deletion and the copy was made through another mount, or if the move takes over an hour without a failed rename, and another program opens the log in between.
+The mount then sees the same requests as for the `rm` of any closed file, so only the first rejected rule helps. `MountMoveIT.deletionIsRefusedIfACopyThroughAnotherClientLacksBytes` is the expected failure.
 
 **Tests.** `MountDurabilityIT.everyDeletionAndReplacementGoesToTheTrash`, `failedRenameDoesNotFailALaterDeletion` and `test_readers_continue_after_a_deletion_or_replacement`.
 `MountMoveIT` now runs the former `EBUSY` cases without a trash, with their assertions. Its two cases that need a trash are in `MountDurabilityIT`.

@@ -15,3 +15,6 @@ counters of renames, and lists again only after one. `du` then takes its total f
 **Faults of the first fix,** found by another model tester. `du` counted replaced files twice, because a walk of one level repeated its listing without a rename; it now compares the counters too.
 `put` split a renamed directory that had gained a file, and gave the second part a public parent; that is now an error. It also failed beside mere creations. A local file system has no rename counter,
 so `put` now accepts two further passes in which no visited inode has a new path and no older file appears. An entry is then missed only if it moves against the walk in three passes in a row.
+
+`LocalTreeWalkTest.fileThatMovesAgainstEveryPassIsVisitedOrReported` is that expected failure. Its listings and times equal those of mere creations, so no rule on them can accept only those.
+Failing for both was the first fix. inotify would see the departures, but not on a network file system, and only within its limit of watches; it was not built.

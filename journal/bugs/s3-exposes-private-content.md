@@ -8,3 +8,9 @@
 - **Rejected.** Giving only the staged file a private mode misses replacements and multipart copies, and makes the key's new directories private, which fails other users' listings of the bucket.
 - **Tests.** `ObjectSafetyTest.replacementGivesNoMoreAccessThanItsLimit`, `S3ObjectIT.privateContentStaysPrivate` and `WebHdfsIT.refusesInvalidRequestsAndChangesNothing`.
 - **Cost.** Before the finalization, a request with a limit gives `NotImplemented`. A client that sends the ACL `private` by default no longer shares its objects.
+
+## A multipart completion recreated a private directory as public
+
+A model's review suspected it. A directory of mode 0700 was renamed during an upload to one of its keys, and the completion created it again with the bucket's 0755. A single `PUT` fails in that case.
+From level 6, the upload records the depth of its last private directory, and recreates directories above it with 0700. Refusing was rejected, because it would discard all parts.
+`ObjectSafetyTest.completionRecreatesAPrivateDirectoryAsPrivate` failed before.

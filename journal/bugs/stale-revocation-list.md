@@ -7,3 +7,14 @@
 - **Tests.** `StaleRevocationListIT` installs an older list, deletes the list, and restarts one member and then all servers.
 - **What remains.** A gateway or client that restarts with an older file accepts a revoked *server* again. It has no other source that such a server could not forge. A revocation that only a follower's file has is stored once that member leads.
 - **Cost.** One row for each revoked certificate, about 45 bytes for each in a registration's response, and a comparison of two counts every 200 ms on a leader with TLS.
+
+## After a restore, and without a quorum
+
+| Case | Cause | Fix | Test |
+|---|---|---|---|
+| A restored member lacks the file. | The backup predates the revocation. | The restore's survey collects the nodes' revocations. | `RestoredRevocationIT` |
+| A member without the file restarts alone. | Only snapshots are durable, and the log is replayed only under a leader. | Applying a revocation requests a snapshot. | `StaleRevocationListIT` |
+
+Both were found by reading, and neither test was seen to fail for its reason. The second passed without the fix on an overloaded host, probably because slow applying had caused a snapshot.
+Reading the log's tail at each start was rejected, because it would parse the tail twice. A member that is killed before that snapshot is complete, and also loses its file, still accepts the certificate until it has a leader.
+A node that has restarted without its file since the disaster knows no revocation. `RevocationIT.restartedClientWithoutTheListRefusesARevokedServer` is the expected failure for clients.

@@ -12,6 +12,7 @@ import io.chainfs.protocol.message.FileInfo;
 import io.chainfs.protocol.message.ListDirectoryResponse;
 import io.chainfs.protocol.message.ListObjectsRequest;
 import io.chainfs.protocol.message.PathRequest;
+import io.chainfs.protocol.message.WatchRequest;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
@@ -54,6 +55,20 @@ public final class ChainFsObjects {
     PathRequest request = PathRequest.newBuilder().setPath(path).build();
     return LoopCalls.callCancelable(
         client, scope -> scope.call(NamespaceMethods.GET_STATUS, request));
+  }
+
+  /** Like {@link ChainFsClient#watch}, with {@link WatchEvent.Type#PERMISSIONS}. */
+  public ChainFsWatch watchWithPermissions(String path, String cursor, boolean reportAppends)
+      throws IOException {
+    return ChainFsWatch.open(
+        client,
+        WatchRequest.newBuilder()
+            .setPath(path)
+            .setCursor(cursor)
+            .setReportAppends(reportAppends)
+            .setReportPermissions(true)
+            .setReportDenials(true)
+            .build());
   }
 
   /** Looks the files up concurrently, and omits the absent and the unreadable ones. */

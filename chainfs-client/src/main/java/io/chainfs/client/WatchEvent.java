@@ -42,7 +42,12 @@ public record WatchEvent(
      * A writer has opened a closed file, started its only open block, or disconnected so that it
      * may resume. Reported only on request.
      */
-    APPEND
+    APPEND,
+    /**
+     * The caller may have lost access to the entry, or with {@code moved} has lacked it until now.
+     * Reported only to the command line.
+     */
+    PERMISSIONS
   }
 
   static WatchEvent convertEvent(NamespaceEvent event) {
@@ -54,7 +59,8 @@ public record WatchEvent(
           case EVENT_DELETE -> Type.DELETE;
           case EVENT_TRUNCATE -> Type.TRUNCATE;
           case EVENT_APPEND -> Type.APPEND;
-          case EVENT_PERMISSIONS, UNRECOGNIZED ->
+          case EVENT_PERMISSIONS -> Type.PERMISSIONS;
+          case UNRECOGNIZED ->
               throw new IllegalStateException("unexpected eventType=" + event.getTypeValue());
         };
     return new WatchEvent(

@@ -56,6 +56,7 @@ final class EntrySync {
       SourceHistory history,
       DestinationState destinationState,
       DirectoryDeletions deletions,
+      DeferredDeletions deferredDeletions,
       JobScheduler scheduler,
       OpenLogs logs,
       Set<ChainFsOutputStream> openOutputs,
@@ -143,6 +144,12 @@ final class EntrySync {
     FileStatus copy = findStatus(copyPath);
     FileStatus original = findStatus(sourcePath);
     originalAbsent = original == null;
+    if (original != null || copy == null) {
+      context
+          .scheduler()
+          .addChange(job.path(), context.deferredDeletions().getChangeNanos(job.path()));
+      context.deferredDeletions().removeDeletion(job.path());
+    }
     Optional<FileCopy> log = context.logs().findCopy(job.path());
     if (log.isPresent()) {
       if (original != null && copy != null && log.get().isCurrentCopy(original, copy)) {
@@ -158,13 +165,26 @@ final class EntrySync {
     } else if (original == null) {
       history.checkUnchanged();
       if (copy != null && isDeletable(copy)) {
-        deleteCopy(copy);
+        deleteAbsentEntry(copy);
       }
     } else if (original.directory()) {
       syncDirectory(original, copy);
     } else {
       syncFile(original, copy);
     }
+  }
+
+  private void deleteAbsentEntry(FileStatus copy) throws IOException {
+    long changeNanos = context.scheduler().getChangeNanos(job.path());
+    // The snapshot of a rollback keeps every byte.
+    if (options.dryRun
+        || context.rollback()
+        || context.deferredDeletions().requestDeletion(job.path(), copy, changeNanos)) {
+      deleteCopy(copy);
+    } else if (!renames.moveEntry(copy)) {
+      return;
+    }
+    context.deferredDeletions().removeDeletion(job.path());
   }
 
   private boolean isDeletable(FileStatus copy) {
@@ -296,11 +316,27 @@ final class EntrySync {
       return;
     } else if (copy != null && copy.open() && !options.dryRun) {
       history.checkUnchanged();
-      copy = destination.recoverFile(copy);
+      copy = recoverCopy(original, copy);
     } else if (copy != null && copy.open()) {
       copy = copyPath.client().getStatus(copyPath.path());
     }
     copyFile(original, copy, null);
+  }
+
+  /** The takeover raises the edit count, but proves that the last writer was a sync. */
+  private FileStatus recoverCopy(FileStatus original, FileStatus openCopy) throws IOException {
+    FileStatus copy = destination.recoverFile(openCopy);
+    Version version = new Version(original);
+    if (history.isVerifiedPrefix(copy, version) || !history.isCopyOf(copy, version)) {
+      return copy;
+    }
+    long tag = history.computeUnsealedTag(version, copy);
+    destination.setAttributes(copy, new FileAttributes(null, null, null, null, null, tag));
+    FileStatus tagged = findStatus(copyPath);
+    if (tagged == null || tagged.fileId() != copy.fileId() || tagged.open()) {
+      throw FileCopy.createConflictError(copyPath.path());
+    }
+    return tagged;
   }
 
   private Job getRemainingJob(Job.Pool pool) {
@@ -313,6 +349,9 @@ final class EntrySync {
     long openNanos = System.nanoTime();
     ChainFsInputStream input = FileCopy.openVersion(sourcePath.client(), original);
     objectHeaders = ChainFsObjects.getHeaders(input);
+    if (ChainFsObjects.getFile(input).getEditCount() > 0) {
+      context.scheduler().markPossibleConcatTarget(job.path());
+    }
     boolean inputTransferred = false;
     try {
       long knownLength =
@@ -417,8 +456,12 @@ final class EntrySync {
         if (!transfer.isCurrentCopy(original, copy)) {
           throw FileCopy.createConflictError(copyPath.path());
         }
+        long editCount = copyPath.client().getObjects().getFile(copyPath.path()).getEditCount();
         syncAttributes(
-            original, copy, history.computeUnsealedTag(new Version(original), copy), false);
+            original,
+            copy,
+            history.computeGrowingTag(new Version(original), copy, editCount),
+            false);
         context.logs().startLog(job.path(), transfer, input, openNanos);
         following = true;
         return true;
@@ -469,7 +512,8 @@ final class EntrySync {
     }
     try (ChainFsInputStream copyInput = FileCopy.openVersion(copyPath.client(), copy)) {
       // A writer can choose content with given CRCs, so they only detect the loss of an open block.
-      return (!options.checksum && history.isCopyOf(copy, new Version(original)))
+      long editCount = ChainFsObjects.getFile(copyInput).getEditCount();
+      return (!options.checksum && history.isUnsealedCopy(copy, editCount, new Version(original)))
           ? copyInput.getChecksums(0, copy.length()).equals(input.getChecksums(0, copy.length()))
           : FileCopy.hasEqualBytes(copyInput, input, copy.length());
     }

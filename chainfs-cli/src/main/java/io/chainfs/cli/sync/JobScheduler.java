@@ -11,6 +11,7 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -69,6 +70,7 @@ final class JobScheduler implements Closeable {
   private final NavigableMap<String, CompletableFuture<Void>> lastCompletions = new TreeMap<>();
   private final Map<String, Integer> failureCounts = new HashMap<>();
   private final Set<String> reportedPaths = new HashSet<>();
+  private final Set<String> possibleTargetPaths = new HashSet<>();
   private @Nullable Throwable fatalError;
   private boolean closed;
 
@@ -156,6 +158,25 @@ final class JobScheduler implements Closeable {
         .orElse(Job.NO_CHANGE);
   }
 
+  /** Records that the running job of {@code path} may have bytes of other files to copy. */
+  synchronized void markPossibleConcatTarget(String path) {
+    possibleTargetPaths.add(path);
+  }
+
+  /**
+   * Returns a time before which the target of each concat that has a job is copied. Other files'
+   * lasting failures do not count.
+   */
+  synchronized long findOldestConcatNanos() {
+    return Collections.disjoint(reportedPaths, possibleTargetPaths)
+        ? unfinishedTasks.stream()
+            .filter(task -> !reportedPaths.contains(task.job.path()))
+            .mapToLong(task -> task.job.changeNanos())
+            .min()
+            .orElse(Job.NO_CHANGE)
+        : Job.UNKNOWN_CHANGE;
+  }
+
   /** Returns the number of paths that have not succeeded since their reported error. */
   synchronized int getFailedPathCount() {
     return reportedPaths.size();
@@ -215,6 +236,7 @@ final class JobScheduler implements Closeable {
       if (failure == null) {
         failureCounts.remove(job.path());
         reportedPaths.remove(job.path());
+        possibleTargetPaths.remove(job.path());
       } else if (!closed) {
         handleFailure(task.job, failure);
       }
@@ -236,6 +258,9 @@ final class JobScheduler implements Closeable {
         || (outage && !unlimitedRetries)) {
       fatalError = fatalError == null ? failure : fatalError;
       return;
+    }
+    if (outage) {
+      possibleTargetPaths.add(job.path());
     }
     int failureCount = failureCounts.merge(job.path(), 1, Integer::sum);
     boolean transientConflict =

@@ -69,6 +69,15 @@ record RenameSync(EntrySync.Context context, Destination destination, Job job) {
     return false;
   }
 
+  /** Moves each file of {@code copy} that has an original. Returns whether the path is free. */
+  boolean moveEntry(FileStatus copy) throws IOException {
+    if (copy.directory()) {
+      visitMoves(copy, null, this::moveCopy);
+      return false;
+    }
+    return moveFile(copy);
+  }
+
   /** Frees the path of {@code copy}. Only what has no original in the source goes to the trash. */
   void removeEntry(FileStatus copy) throws IOException {
     if (copy.directory()) {

@@ -37,6 +37,8 @@ final class SourceHistory {
     }
   }
 
+  private static final long EDIT_COUNT_MASK = 0xfffe;
+
   private final RemotePath liveRoot;
   private final RemotePath copiedRoot;
   private final long copiedRootId;
@@ -68,12 +70,20 @@ final class SourceHistory {
   }
 
   /**
-   * Returns the tag of a copy that has received only bytes of {@code original}, some of them from
-   * an open block. The loss of that block's nodes can discard them. The tag of a closed copy ends
-   * with its next append.
+   * Returns the tag of a closed copy that has received only bytes of {@code original}, some of them
+   * from an open block. The loss of that block's nodes can discard them. The tag ends with the
+   * copy's next append.
    */
   long computeUnsealedTag(Version original, FileStatus copy) {
-    return computeFileTag(original, copy.open() ? "unsealed" : "unsealed " + copy.length(), copy);
+    return computeFileTag(original, "unsealed " + copy.length(), copy);
+  }
+
+  /**
+   * Like {@link #computeUnsealedTag}, for a copy that grows. Each further writer raises the copy's
+   * {@code editCount}, which changes only the low bits of the tag.
+   */
+  long computeGrowingTag(Version original, FileStatus copy, long editCount) {
+    return computeFileTag(original, "unsealed", copy) ^ ((editCount << 1) & EDIT_COUNT_MASK);
   }
 
   private long computeFileTag(Version original, String extent, FileStatus copy) {
@@ -96,8 +106,14 @@ final class SourceHistory {
   boolean isCopyOf(FileStatus copy, Version original) {
     return !copy.directory()
         && (copy.originTag() == computeFileTag(original, copy)
-            || copy.originTag() == computeFileTag(original, "unsealed", copy)
-            || copy.originTag() == computeFileTag(original, "unsealed " + copy.length(), copy));
+            || ((copy.originTag() ^ computeGrowingTag(original, copy, 0)) & ~EDIT_COUNT_MASK) == 0
+            || copy.originTag() == computeUnsealedTag(original, copy));
+  }
+
+  /** Returns whether the closed {@code copy} has a valid tag of an open log. */
+  boolean isUnsealedCopy(FileStatus copy, long editCount, Version original) {
+    return copy.originTag() == computeUnsealedTag(original, copy)
+        || copy.originTag() == computeGrowingTag(original, copy, editCount);
   }
 
   /** The origin ID of another history decodes to the ID of no file. */

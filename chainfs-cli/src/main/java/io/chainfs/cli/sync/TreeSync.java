@@ -58,6 +58,7 @@ class TreeSync implements Closeable {
   private final JobScheduler scheduler;
   private final OpenLogs logs;
   private final DestinationState destinationState;
+  private final DeferredDeletions deferredDeletions = new DeferredDeletions();
   private final Set<ChainFsOutputStream> openOutputs = ConcurrentHashMap.newKeySet();
   private volatile EntrySync.@Nullable Context context;
 
@@ -95,10 +96,15 @@ class TreeSync implements Closeable {
     scheduler.submit(new Job("", Job.Pool.SCAN, Job.NO_CHANGE));
     scheduler.awaitIdle();
     // A snapshot has no events, and so no cursor.
-    if (options.dryRun || start.watchCursor().isEmpty()) {
-      return;
+    if (!options.dryRun && !start.watchCursor().isEmpty()) {
+      syncEvents(start);
     }
-    // A rename can move an entry from the unlisted to the listed part.
+    releaseDeletions(System.nanoTime());
+    scheduler.awaitIdle();
+  }
+
+  /** A rename can move an entry from the unlisted to the listed part. */
+  private void syncEvents(DirectoryPage start) throws IOException {
     try (ChainFsWatch watch = openWatch(start.watchCursor())) {
       // Only a read that follows a pass's last job shows that no rename has misled that pass.
       List<WatchEvent> events = readEvents(watch);
@@ -141,6 +147,7 @@ class TreeSync implements Closeable {
           while (true) {
             checkpoint = pollEvents(watch, checkpoint);
             cursor = watch.getCursor();
+            releaseDeletions(watchedNanos);
             scheduler.throwFatalError();
             long nowNanos = System.nanoTime();
             // While the destination is down, this also stops the events from becoming jobs.
@@ -187,13 +194,26 @@ class TreeSync implements Closeable {
    * in the destination, and infinity before there is one.
    */
   double getLagSeconds() {
-    // Changes pass from the watch and the logs to the jobs, and from the jobs to the logs.
-    long oldestNanos = Math.min(watchedNanos, logs.findOldestChangeNanos());
+    // Changes pass from the watch to the jobs, and in both directions between those and the rest.
+    long oldestNanos = Math.min(watchedNanos, findOldestChangeOutsideJobs());
     oldestNanos = Math.min(oldestNanos, scheduler.findOldestChangeNanos());
-    oldestNanos = Math.min(oldestNanos, logs.findOldestChangeNanos());
+    oldestNanos = Math.min(oldestNanos, findOldestChangeOutsideJobs());
     return oldestNanos == Job.UNKNOWN_CHANGE
         ? Double.POSITIVE_INFINITY
         : (System.nanoTime() - oldestNanos) / 1e9;
+  }
+
+  private long findOldestChangeOutsideJobs() {
+    return Math.min(logs.findOldestChangeNanos(), deferredDeletions.findOldestChangeNanos());
+  }
+
+  /** Every concat before {@code submittedNanos} must have got a job. */
+  private void releaseDeletions(long submittedNanos) {
+    if (!deferredDeletions.isEmpty()) {
+      deferredDeletions
+          .releaseDeletions(Math.min(submittedNanos, scheduler.findOldestConcatNanos()))
+          .forEach(scheduler::submit);
+    }
   }
 
   int getOpenLogCount() {
@@ -244,6 +264,7 @@ class TreeSync implements Closeable {
             history,
             destinationState,
             new DirectoryDeletions(),
+            deferredDeletions,
             scheduler,
             logs,
             openOutputs,
@@ -298,7 +319,8 @@ class TreeSync implements Closeable {
   private ChainFsWatch openWatch(String cursor) throws IOException {
     return sourceRoot
         .client()
-        .watch(sourceRoot.path(), cursor, /* reportAppends= */ options.follow);
+        .getObjects()
+        .watchWithPermissions(sourceRoot.path(), cursor, /* reportAppends= */ options.follow);
   }
 
   private Checkpoint readCheckpoint() throws IOException {
@@ -347,7 +369,9 @@ class TreeSync implements Closeable {
     Set<Instant> deletionTimes = new HashSet<>();
     for (WatchEvent event : events) {
       boolean initial = event.fileId() <= lastInitialFileId;
+      boolean initialDirectory = initial && event.directory();
       if ((event.type() == WatchEvent.Type.RENAME && (initial || event.directory()))
+          || (event.type() == WatchEvent.Type.PERMISSIONS && event.moved() && initialDirectory)
           || (event.type() == WatchEvent.Type.CREATE && initial)) {
         return true;
       }

@@ -1,11 +1,14 @@
 package io.chainfs.cli.transfer;
 
+import io.chainfs.cli.support.ErrorReporter;
+import io.chainfs.cli.support.Polling;
 import io.chainfs.client.ChainFsClient;
 import io.chainfs.client.ChainFsWatch;
 import io.chainfs.client.FileStatus;
 import io.chainfs.client.LengthMode;
 import io.chainfs.client.WatchEvent;
 import io.chainfs.client.error.CursorExpiredException;
+import io.chainfs.client.error.PermissionDeniedException;
 import io.chainfs.protocol.ChainFsException;
 import io.chainfs.protocol.message.ErrorCode;
 import java.io.Closeable;
@@ -27,6 +30,8 @@ final class PathHistory implements Closeable {
     void handleGap(String reason);
   }
 
+  private static final Duration DENIAL_DELAY = Duration.ofMillis(500);
+
   private final ChainFsClient client;
   private final String path;
   private ChainFsWatch watch;
@@ -35,11 +40,13 @@ final class PathHistory implements Closeable {
   /** No event names the file that arrives with an ancestor. */
   private boolean fileUnknown;
 
+  private boolean denialReported;
+
   /** Starts with the changes that follow this call. */
   PathHistory(ChainFsClient client, String path) throws IOException {
     this.client = client;
     this.path = path;
-    watch = client.watch(path, client.getWatchCursor());
+    watch = openWatch();
   }
 
   /** With {@code blocking}, waits for the running poll, which lasts up to {@code pollTimeout}. */
@@ -65,10 +72,19 @@ final class PathHistory implements Closeable {
           }
         }
       }
+      denialReported = false;
+    } catch (PermissionDeniedException e) {
+      // The next call repeats the lookup, which fails at once.
+      fileUnknown = true;
+      if (!denialReported) {
+        denialReported = true;
+        listener.handleGap(ErrorReporter.describeError(e));
+      }
+      Polling.sleep(DENIAL_DELAY);
     } catch (CursorExpiredException e) {
       // After a failure, the expired watch remains, and its next poll repeats this.
       ChainFsWatch expired = watch;
-      watch = client.watch(path, client.getWatchCursor());
+      watch = openWatch();
       expired.close();
       fileUnknown = true;
       listener.handleGap("the watch has expired");
@@ -79,6 +95,12 @@ final class PathHistory implements Closeable {
   @Override
   public void close() {
     watch.close();
+  }
+
+  private ChainFsWatch openWatch() throws IOException {
+    return client
+        .getObjects()
+        .watchWithPermissions(path, client.getWatchCursor(), /* reportAppends= */ false);
   }
 
   private static List<WatchEvent> awaitEvents(CompletableFuture<List<WatchEvent>> events)
@@ -92,7 +114,12 @@ final class PathHistory implements Closeable {
 
   private void reportEvents(List<WatchEvent> events, Listener listener) {
     for (WatchEvent event : events) {
-      if (event.directory() && path.startsWith(event.path() + "/")) {
+      if (event.type() == WatchEvent.Type.PERMISSIONS) {
+        if (event.directory() && event.moved()) {
+          listener.handleGap(event.path() + " was not accessible");
+        }
+        fileUnknown |= event.directory();
+      } else if (event.directory() && path.startsWith(event.path() + "/")) {
         if (event.type() == WatchEvent.Type.DELETE && fileUnknown) {
           listener.handleGap(event.path() + " has moved or was deleted before it could be read");
         }

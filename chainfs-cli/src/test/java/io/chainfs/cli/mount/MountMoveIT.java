@@ -9,7 +9,9 @@ import io.chainfs.cli.testing.RequiresFuse;
 import io.chainfs.cli.testing.Shell;
 import io.chainfs.client.ChainFsClient;
 import io.chainfs.client.ChainFsOutputStream;
+import io.chainfs.testing.ExpectedFailure;
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -158,6 +160,22 @@ class MountMoveIT {
 
     assertThat(outcomes).isEqualTo("ok ok EBUSY EBUSY EBUSY ok EBUSY");
     log.close();
+  }
+
+  @Test
+  @ExpectedFailure("the deletion after a copy through another client")
+  void deletionIsRefusedIfACopyThroughAnotherClientLacksBytes() throws IOException {
+    try (ChainFsOutputStream log = client.create("/remote/log")) {
+      flushByte(log);
+      try (InputStream copy = client.open("/remote/log")) {
+        assertThat(copy.readAllBytes()).hasSize(1);
+      }
+      flushByte(log);
+    }
+
+    assertThat(runPython("run_call(os.unlink, 'remote/log')"))
+        .as("the deletion after a copy through another client")
+        .isEqualTo("EBUSY");
   }
 
   private static void flushByte(ChainFsOutputStream log) throws IOException {

@@ -8,16 +8,24 @@ import static org.awaitility.Awaitility.await;
 import io.chainfs.cli.certs.CertificateAuthority;
 import io.chainfs.cli.certs.CertificateRequest;
 import io.chainfs.cli.cluster.LocalNode;
+import io.chainfs.cli.testing.CommandRunner;
 import io.chainfs.cli.testing.GatewayProcess;
 import io.chainfs.cli.testing.StreamClient;
 import io.chainfs.client.ChainFsAdmin;
 import io.chainfs.client.ChainFsClient;
 import io.chainfs.client.error.PermissionDeniedException;
 import io.chainfs.client.error.UnavailableException;
+import io.chainfs.config.Settings;
 import io.chainfs.protocol.AdminMethods;
 import io.chainfs.protocol.Role;
 import io.chainfs.protocol.message.Empty;
+import io.chainfs.protocol.message.ReloadResponse;
+import io.chainfs.testing.ExpectedFailure;
+import io.chainfs.transport.Network;
+import io.chainfs.transport.netty.NettyTransport;
+import io.chainfs.transport.netty.PortReservations;
 import io.chainfs.transport.netty.TlsContext;
+import io.chainfs.transport.rpc.RpcServer;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -30,6 +38,8 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import javax.net.ssl.SSLException;
 import javax.net.ssl.SSLSocket;
@@ -183,6 +193,39 @@ class RevocationIT extends SecureClusterTestBase {
                   Role.NODE, node.getName(), List.of(), List.of("127.0.0.1"), VALIDITY));
     }
     await().ignoreExceptions().untilAsserted(() -> reloadServer(oldClient, node));
+  }
+
+  @Test
+  @ExpectedFailure("the exit status without the list")
+  void restartedClientWithoutTheListRefusesARevokedServer() throws Exception {
+    Path identity =
+        openAuthority()
+            .issueCertificate(
+                new CertificateRequest(
+                    Role.NODE, "former-node", List.of(), List.of("127.0.0.1"), VALIDITY));
+    Settings settings = Settings.of(Map.of("tls.directory", copyDirectory(identity).toString()));
+    Path operator = issueCertificate(Role.ADMIN, "inspector");
+    revokeCertificate(identity);
+    try (PortReservations ports = new PortReservations();
+        NettyTransport transport = NettyTransport.create("former-node", 1, settings, error -> {})) {
+      String address = "127.0.0.1:" + ports.reserveNonEphemeralPorts(1);
+      Network network = transport.createNetwork(settings);
+      RpcServer server = new RpcServer(network.getEventLoop());
+      server.register(
+          AdminMethods.RELOAD,
+          (peer, request) ->
+              CompletableFuture.completedFuture(ReloadResponse.getDefaultInstance()));
+      network.listen(address, server::accept);
+      CommandRunner runner = new CommandRunner(Map.of("CHAINFS_URI", CLUSTER.getUri().toString()));
+      Object[] arguments = {"admin", "reload", address, "--set=tls.directory=" + operator};
+      assertThat(runner.runCommand(arguments).exitCode()).isOne();
+
+      Files.delete(operator.resolve(TlsContext.REVOCATION_FILE));
+
+      assertThat(runner.runCommand(arguments).exitCode())
+          .as("the exit status without the list")
+          .isOne();
+    }
   }
 
   @Test

@@ -15,7 +15,10 @@ import io.chainfs.transport.netty.TlsContext;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.time.Duration;
+import java.time.Instant;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class StaleRevocationListIT extends SecureClusterTestBase {
@@ -27,6 +30,7 @@ class StaleRevocationListIT extends SecureClusterTestBase {
     String olderList =
         Files.readString(getAuthorityDirectory().resolve(TlsContext.REVOCATION_FILE));
     Path revoked = issueCertificate(Role.ADMIN, "former-operator");
+    FileTime revocationTime = FileTime.from(Instant.now());
     openAuthority().revokeCertificate(revoked.resolve(TlsContext.CERTIFICATE_FILE));
     for (LocalNode server : cluster.getNodes()) {
       assertRevoked(admin, revoked, server);
@@ -46,10 +50,30 @@ class StaleRevocationListIT extends SecureClusterTestBase {
     cluster.startNode(member);
     cluster.awaitReady(member);
     awaitRevocation(admin, revoked, member);
+    await()
+        .atMost(Duration.ofSeconds(60))
+        .ignoreExceptions()
+        .until(() -> hasSnapshotSince(member, revocationTime));
+    cluster.kill();
+    // Without a quorum, it replays no entry.
+    cluster.startNode(member);
+    awaitRevocation(admin, revoked, member);
     cluster.kill();
     cluster.start();
     for (LocalNode server : cluster.getNodes()) {
       awaitRevocation(admin, revoked, server);
+    }
+  }
+
+  private static boolean hasSnapshotSince(LocalNode member, FileTime time) throws IOException {
+    try (Stream<Path> snapshots =
+        Files.find(
+            member.getDataDirectory(),
+            3,
+            (path, attributes) ->
+                path.toString().matches(".*/snapshots/\\d+_\\d+")
+                    && attributes.lastModifiedTime().compareTo(time) > 0)) {
+      return snapshots.findAny().isPresent();
     }
   }
 

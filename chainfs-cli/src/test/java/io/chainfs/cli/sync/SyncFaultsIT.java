@@ -132,6 +132,36 @@ class SyncFaultsIT extends SyncTestBase {
     }
   }
 
+  @Test
+  void lagCoversADirectoryThatTheUserMayNoLongerList() throws IOException {
+    writeFile(source, "hidden/first", "first");
+    try (PortReservations ports = new PortReservations()) {
+      String address = "127.0.0.1:" + ports.reserveNonEphemeralPorts(1);
+      try (Execution sync =
+          startSync(
+              "--follow",
+              "--rescan-interval=1h",
+              "--metrics-listen=" + address,
+              "--set=clusters.primary.tls.directory=" + issueUserCertificate(PRIMARY))) {
+        waitUntilMirrorHas("hidden/first", "first");
+        waitUntil(() -> Double.isFinite(readLagSeconds(address)));
+
+        source.setMode(root + "/hidden", 0700);
+        writeFile(source, "hidden/second", "second");
+        long changeNanos = System.nanoTime();
+        waitUntil(
+            () ->
+                (System.nanoTime() - changeNanos) / 1e9 > readLagSeconds(address)
+                    || Files.readString(sync.errorFile()).contains("permission denied"));
+
+        double ageSeconds = (System.nanoTime() - changeNanos) / 1e9;
+        assertThat(readLagSeconds(address)).isGreaterThan(ageSeconds);
+        source.setMode(root + "/hidden", 0755);
+        waitUntilMirrorHas("hidden/second", "second");
+      }
+    }
+  }
+
   /** A quota keeps a file missing. */
   @Test
   void lagCoversABacklogAndIsInfiniteAfterARestartOrARestore() throws IOException {

@@ -4,9 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import io.chainfs.cli.certs.CertificateAuthority;
-import io.chainfs.cli.certs.CertificateRequest;
-import io.chainfs.cli.testing.ClusterFixture;
 import io.chainfs.cli.testing.CommandRunner.Execution;
 import io.chainfs.cli.testing.CommandRunner.Result;
 import io.chainfs.client.ChainFsInputStream;
@@ -15,14 +12,16 @@ import io.chainfs.client.ChainFsOutputStream;
 import io.chainfs.client.CreateOptions;
 import io.chainfs.client.FileAttributes;
 import io.chainfs.client.FileStatus;
+import io.chainfs.client.Quota;
 import io.chainfs.client.RangeChecksums;
 import io.chainfs.client.RetentionPolicy;
-import io.chainfs.protocol.Role;
 import io.chainfs.protocol.message.ChangeObjectRequest;
 import io.chainfs.protocol.message.ObjectName;
+import io.chainfs.testing.ExpectedFailure;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.nio.file.Files;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -81,12 +80,7 @@ class SyncIT extends SyncTestBase {
   @Test
   void replacesContentWhoseCrcsAreBothEqual() throws IOException {
     byte[] oldContent = "balance=00000000000000000000100\n".getBytes(UTF_8);
-    byte[] newContent = oldContent.clone();
-    // The product of both generator polynomials.
-    byte[] difference = HexFormat.of().parseHex("b1ec4627925b6edd01");
-    for (int index = 0; index < difference.length; index++) {
-      newContent[index] ^= difference[index];
-    }
+    byte[] newContent = createCrcCollision(oldContent);
     List<RangeChecksums> checksums = new ArrayList<>();
     for (byte[] content : List.of(oldContent, newContent)) {
       try (ChainFsOutputStream output =
@@ -100,6 +94,38 @@ class SyncIT extends SyncTestBase {
       }
     }
     assertThat(checksums.get(0)).isEqualTo(checksums.get(1));
+  }
+
+  @Test
+  void replacesTheCopyOfALogToWhichAnotherProgramHasAppended() throws IOException {
+    byte[] record = "balance=00000000000000000000100\n".getBytes(UTF_8);
+    try (ChainFsOutputStream log = source.create(root + "/log")) {
+      flushText(log, "first");
+      try (Execution sync = startSync("--follow")) {
+        waitUntilMirrorHas("log", "first");
+        waitUntil(() -> mirror.getStatus(root + "/log").originTag() != 0);
+        sync.process().destroyForcibly().onExit().join();
+      }
+      mirror.recoverLease(root + "/log");
+      try (ChainFsOutputStream application = mirror.append(root + "/log")) {
+        application.write(createCrcCollision(record));
+      }
+      log.write(record);
+    }
+
+    runSync();
+
+    assertThat(readFile(mirror, "log")).isEqualTo(readFile(source, "log"));
+  }
+
+  private static byte[] createCrcCollision(byte[] content) {
+    byte[] collision = content.clone();
+    // The product of both generator polynomials.
+    byte[] difference = HexFormat.of().parseHex("b1ec4627925b6edd01");
+    for (int index = 0; index < difference.length; index++) {
+      collision[index] ^= difference[index];
+    }
+    return collision;
   }
 
   @Test
@@ -231,6 +257,62 @@ class SyncIT extends SyncTestBase {
     assertThat(runSync("--delete").get("deleted_count").asLong()).isEqualTo(2);
     assertTreesEqual();
     assertThat(readTrashedFile("removed")).isEqualTo("removed");
+  }
+
+  @Test
+  void keepsTheSourcesOfAConcatUntilItsTargetIsCopied() throws IOException {
+    concatIntoALimitedDirectory();
+
+    assertThat(runner.runCommand(createArguments("--delete")).errorOutput()).contains("quota");
+    assertThat(describeTree(mirror, root)).containsKeys("/part", "/parts/last");
+
+    try (Execution sync = startSync("--follow", "--delete", "--rescan-interval=200ms")) {
+      waitUntil(() -> Files.readString(sync.errorFile()).contains("quota"));
+      writeFile(source, "later", "later");
+      waitUntilMirrorHas("later", "later");
+      assertThat(describeTree(mirror, root)).containsKeys("/part", "/parts/last");
+
+      mirror.setQuota(root + "/limited", new Quota(/* maxBytes= */ null, /* maxEntries= */ null));
+      waitUntilTreesEqual();
+    }
+  }
+
+  @Test
+  @ExpectedFailure("the bytes of the concat")
+  void keepsTheSourceOfAConcatWhosePathHasANewFile() throws IOException {
+    concatIntoALimitedDirectory();
+    writeFile(source, "part", "new");
+
+    assertThat(runner.runCommand(createArguments("--delete")).errorOutput()).contains("quota");
+
+    assertThat(mirror.listDirectory(root))
+        .as("the bytes of the concat")
+        .anyMatch(copy -> !copy.directory() && copy.length() == "second".length());
+  }
+
+  @Test
+  void failureOfAnotherFileDelaysNoDeletion() throws IOException {
+    writeFile(source, "removed", "removed");
+    source.createDirectories(root + "/limited");
+    runSync();
+    mirror.setQuota(root + "/limited", new Quota(/* maxBytes= */ 1L, /* maxEntries= */ null));
+    writeFile(source, "limited/file", "too long");
+    source.delete(root + "/removed");
+
+    assertThat(runner.runCommand(createArguments("--delete")).errorOutput()).contains("quota");
+
+    assertThat(readTrashedFile("removed")).isEqualTo("removed");
+  }
+
+  /** A quota keeps the concatenated bytes from the copy of the target. */
+  private void concatIntoALimitedDirectory() throws IOException {
+    writeFile(source, "limited/all", "first");
+    writeFile(source, "part", "second");
+    writeFile(source, "parts/last", "third");
+    runSync();
+    mirror.setQuota(root + "/limited", new Quota(/* maxBytes= */ 5L, /* maxEntries= */ null));
+    source.concat(root + "/limited/all", List.of(root + "/part", root + "/parts/last"));
+    source.delete(root + "/parts");
   }
 
   @Test
@@ -464,13 +546,5 @@ class SyncIT extends SyncTestBase {
       assertThat(readFile(mirror, "kept")).isEqualTo("kept");
       assertThat(sync.errorFile()).isEmptyFile();
     }
-  }
-
-  private static String issueUserCertificate(ClusterFixture cluster) throws IOException {
-    return CertificateAuthority.open(cluster.getCluster().getDirectory().resolve("tls"))
-        .issueCertificate(
-            new CertificateRequest(Role.USER, "user", List.of(), List.of(), Duration.ofDays(1)))
-        .toAbsolutePath()
-        .toString();
   }
 }

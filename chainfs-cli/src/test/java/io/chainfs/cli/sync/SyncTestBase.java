@@ -4,6 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.chainfs.cli.certs.CertificateAuthority;
+import io.chainfs.cli.certs.CertificateRequest;
 import io.chainfs.cli.client.RemotePath;
 import io.chainfs.cli.cluster.LocalCluster;
 import io.chainfs.cli.support.Polling;
@@ -16,11 +18,13 @@ import io.chainfs.client.CreateOptions;
 import io.chainfs.client.LengthMode;
 import io.chainfs.config.Settings;
 import io.chainfs.protocol.ChainFsException;
+import io.chainfs.protocol.Role;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Stream;
@@ -151,6 +155,14 @@ abstract class SyncTestBase {
   void waitUntilMirrorHas(String name, String expected) throws IOException {
     pollCondition(() -> readFile(mirror, name).equals(expected));
     assertThat(readFile(mirror, name)).isEqualTo(expected);
+  }
+
+  static String issueUserCertificate(ClusterFixture cluster) throws IOException {
+    return CertificateAuthority.open(cluster.getCluster().getDirectory().resolve("tls"))
+        .issueCertificate(
+            new CertificateRequest(Role.USER, "user", List.of(), List.of(), Duration.ofDays(1)))
+        .toAbsolutePath()
+        .toString();
   }
 
   static void waitUntil(Polling.Condition condition) throws IOException {

@@ -3,6 +3,7 @@ package io.chainfs.cli.transfer;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.chainfs.testing.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -12,6 +13,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -44,6 +46,40 @@ class LocalTreeWalkTest {
     walkBesideMove("file");
 
     assertThat(errors).singleElement().asString().contains("was replaced");
+  }
+
+  /** In each pass, the file moves from the third directory to the first, and then back. */
+  @Test
+  @ExpectedFailure("the visits of the moving file")
+  void fileThatMovesAgainstEveryPassIsVisitedOrReported(@TempDir Path tree) throws IOException {
+    for (String name : List.of("a", "b", "c", "d")) {
+      Files.createDirectory(tree.resolve(name));
+    }
+    List<Path> directories;
+    try (Stream<Path> listing = Files.list(tree)) {
+      directories = listing.toList();
+    }
+    Path unlisted = Files.createFile(directories.get(2).resolve("moving"));
+    Path listed = directories.get(0).resolve("moving");
+    Files.createFile(directories.get(1).resolve("trigger"));
+
+    new LocalTreeWalk(
+            tree,
+            errors::add,
+            (path, attributes) -> {
+              if (attributes.isRegularFile() && visitedFiles.add(path)) {
+                boolean early = path.startsWith(directories.get(1));
+                Files.move(early ? unlisted : listed, early ? listed : unlisted);
+                Files.createTempFile(directories.get(early ? 3 : 1), "trigger", "");
+              }
+            })
+        .visitTree();
+
+    if (errors.isEmpty()) {
+      assertThat(visitedFiles)
+          .as("the visits of the moving file")
+          .anyMatch(file -> file.endsWith("moving"));
+    }
   }
 
   @Test

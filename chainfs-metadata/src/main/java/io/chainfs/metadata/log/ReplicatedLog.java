@@ -71,6 +71,9 @@ public interface ReplicatedLog {
     return false;
   }
 
+  /** Makes the applied state durable soon. A restart replays later entries only under a leader. */
+  default void requestSnapshot() {}
+
   /** Ends the current leadership, preferably in favor of the member at {@code address}. */
   void transferLeadership(String address);
 

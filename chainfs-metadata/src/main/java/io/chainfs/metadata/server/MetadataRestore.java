@@ -175,6 +175,7 @@ public final class MetadataRestore implements MemberFormatter.Restorer {
         survey.sourceOutdated(),
         ByteString.copyFrom(tokenKey),
         System.currentTimeMillis());
+    RestorePreparation.addRevocations(store, survey.revokedCertificateIds());
     return ClusterIdentity.getUuid(summary);
   }
 

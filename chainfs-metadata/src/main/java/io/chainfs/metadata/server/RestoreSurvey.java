@@ -54,7 +54,8 @@ public final class RestoreSurvey {
       long floor,
       long blockFloor,
       long witnessedLogIndex,
-      boolean sourceOutdated) {
+      boolean sourceOutdated,
+      List<String> revokedCertificateIds) {
     public long countLostHosts() {
       return nodes.stream()
           .filter(node -> node.getAbsence() == NodeAbsence.ABSENCE_LOST)
@@ -72,6 +73,7 @@ public final class RestoreSurvey {
   private final Map<Long, SurveyNodeResponse> answersByStorageId = new TreeMap<>();
   private final Map<String, String> errorsByAddress = new TreeMap<>();
   private final Set<String> queriedAddresses = new TreeSet<>();
+  private final Set<String> revokedCertificateIds = new TreeSet<>();
   private final List<String> problems = new ArrayList<>();
 
   public RestoreSurvey(StateView source, String clusterId, NodeList nodeList) {
@@ -160,7 +162,8 @@ public final class RestoreSurvey {
             floor,
             Math.max(floor, findMaxBlockId() + floorIncrement),
             witnessedLogIndex,
-            lacksWitnessedEntry() || findMaxBlockId() > source.getSummary().getLastBlockId());
+            lacksWitnessedEntry() || findMaxBlockId() > source.getSummary().getLastBlockId(),
+            List.copyOf(revokedCertificateIds));
     if (result.countLostHosts() >= Limits.REPLICA_COUNT && !nodeList.acceptDataLoss()) {
       problems.add(
           "lostHostCount=%d hosts may hold all replicas of a block; start more nodes, or add --accept-data-loss"
@@ -201,7 +204,10 @@ public final class RestoreSurvey {
                 && history.getClusterId().equals(clusterId)
                 && nodeList.addresses().contains(address));
     if (ownNode) {
-      SurveyNodeResponse other = answersByStorageId.put(storageId, answer);
+      revokedCertificateIds.addAll(answer.getRevokedCertificateIdsList());
+      SurveyNodeResponse other =
+          answersByStorageId.put(
+              storageId, answer.toBuilder().clearRevokedCertificateIds().build());
       if (other != null && !other.getAddress().equals(answer.getAddress())) {
         problems.add(
             "%s and %s both have storageId=%d; stop the copy"

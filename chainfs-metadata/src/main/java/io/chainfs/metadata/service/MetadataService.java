@@ -394,6 +394,7 @@ public final class MetadataService {
       for (Command command : entry.getCommandsList()) {
         if (command.hasRecordRevocations()) {
           addRevocations(command.getRecordRevocations().getCertificateIdsList());
+          dependencies.log().requestSnapshot();
         }
       }
       dependencies.metrics().recordApply(results.size(), eventLoop.nanoTime() - startNanos);

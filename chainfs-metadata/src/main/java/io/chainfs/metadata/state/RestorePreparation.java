@@ -14,10 +14,13 @@ import io.chainfs.metadata.state.command.CommandDispatcher;
 import io.chainfs.metadata.state.command.Reclaimer;
 import io.chainfs.metadata.state.command.Tables;
 import io.chainfs.metadata.state.store.StateListener;
+import io.chainfs.protocol.ChainFsException;
 import io.chainfs.protocol.Limits;
 import io.chainfs.protocol.message.AccessKey;
 import io.chainfs.protocol.message.WriterHandle;
+import io.chainfs.transport.Revocations;
 import java.util.List;
+import java.util.Set;
 
 /**
  * Separates a restored offline store from the history that the restore discards. The two share no
@@ -82,6 +85,19 @@ public final class RestorePreparation {
     tables.nodes.getNodes().forEach(node -> tables.replicas.clearDeletions(node.getStorageId()));
     tables.counters.storeSummary();
     tables.records.flush(store, floor);
+  }
+
+  /** Follows {@link #prepareStore}, and omits the IDs beyond the table's limit. */
+  public static void addRevocations(KeyValueStore store, List<String> certificateIds)
+      throws ChainFsException {
+    Tables tables = new Tables(store, 0);
+    Set<String> storedIds = Set.copyOf(tables.revokedCertificates.listIds());
+    tables.revokedCertificates.addIds(
+        certificateIds.stream()
+            .filter(id -> !storedIds.contains(id))
+            .limit(Revocations.MAX_SHARED_COUNT - storedIds.size())
+            .toList());
+    tables.records.flush(store, store.getAppliedIndex());
   }
 
   private static void dropCopyTargets(Tables tables) {

@@ -81,6 +81,21 @@ class ObjectSafetyTest {
     }
   }
 
+  @ParameterizedTest
+  @CsvSource({"700, team, 700", "750, team, 700", "755, team, 755"})
+  void completionRecreatesAPrivateDirectoryAsPrivate(String mode, String group, String expectedMode)
+      throws ChainFsException {
+    fixture.applyCommand(
+        Commands.setAttributes("/bucket/a", "alice", group, Integer.parseInt(mode, 8)));
+    ChangeObjectRequest.Builder completion = uploadParts(createLimit(0644, "", ""));
+    fixture.applyCommand(Commands.renamePath("/bucket/a", "/bucket/renamed", false));
+
+    applyChange(completion);
+
+    assertThat(fixture.state.getReader().getStatus(ADMIN, "/bucket/a").getMode())
+        .isEqualTo(Integer.parseInt(expectedMode, 8));
+  }
+
   @Test
   void newContentHasNoStaleHeaders() throws ChainFsException {
     OpenWriterResponse writer =

@@ -23,6 +23,7 @@ import io.chainfs.storage.shard.ShardSet;
 import io.chainfs.storage.store.NodeDirectories;
 import io.chainfs.storage.store.ReplicaStore;
 import io.chainfs.transport.EventLoop;
+import io.chainfs.transport.Revocations;
 import io.chainfs.transport.TransportSettings;
 import io.chainfs.transport.rpc.MetadataChannel;
 import java.time.Duration;
@@ -105,7 +106,26 @@ final class Registration {
                   .setRack(settings.get(NodeSettings.RACK))
                   .setShardCount(shards.getShardCount())
                   .build();
-            });
+            })
+        .thenCompose(
+            response ->
+                blockIds.isEmpty()
+                    ? addRevocations(response)
+                    : CompletableFuture.completedFuture(response));
+  }
+
+  private CompletableFuture<SurveyNodeResponse> addRevocations(SurveyNodeResponse response) {
+    return shards
+        .queryAll(shard -> shard.getNetwork().findRevocations())
+        .thenApply(
+            revocations ->
+                response.toBuilder()
+                    .addAllRevokedCertificateIds(
+                        revocations.get(0).stream()
+                            .flatMap(known -> known.getCertificateIds().stream())
+                            .limit(Revocations.MAX_SHARED_COUNT)
+                            .toList())
+                    .build());
   }
 
   /** Requires an accepted node. Completes when its files have the level's format version. */

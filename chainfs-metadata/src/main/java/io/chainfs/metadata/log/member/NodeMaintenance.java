@@ -87,7 +87,11 @@ final class NodeMaintenance {
     }
     boolean logFull = log.getAppliedBytes() - bytesAtPurge >= snapshotThresholdBytes;
     // A restarted member knows only the witnesses that its latest snapshot names.
-    if (refreshWitnesses() || takeVoterChange() || logFull || isReplayTooLong()) {
+    if (refreshWitnesses()
+        || takeVoterChange()
+        || log.takeSnapshotRequest()
+        || logFull
+        || isReplayTooLong()) {
       bytesAtPurge = logFull ? log.getAppliedBytes() : bytesAtPurge;
       createSnapshot();
       // Frequent snapshots must not make a follower that was briefly down need a transfer.

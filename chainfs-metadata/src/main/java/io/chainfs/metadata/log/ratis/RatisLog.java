@@ -25,6 +25,7 @@ import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
@@ -67,6 +68,7 @@ public final class RatisLog implements ReplicatedLog {
   private final Queue<CommittedEntry> committedEntries = new ConcurrentLinkedQueue<>();
   private final Semaphore queuePermits = new Semaphore(MAX_QUEUED_ENTRIES);
   private final AtomicLong appliedBytes = new AtomicLong();
+  private final AtomicBoolean snapshotRequested = new AtomicBoolean();
   private final AtomicLong applyNanos = new AtomicLong();
   private final Queue<String> joinerAddresses = new ConcurrentLinkedQueue<>();
   private volatile @Nullable RaftNode node;
@@ -156,6 +158,16 @@ public final class RatisLog implements ReplicatedLog {
   @Override
   public void confirmCopy() {
     copyMarker.setCopy(false);
+  }
+
+  @Override
+  public void requestSnapshot() {
+    // The applied position advances after the listener has returned.
+    loop.execute(() -> snapshotRequested.set(true));
+  }
+
+  public boolean takeSnapshotRequest() {
+    return snapshotRequested.getAndSet(false);
   }
 
   @Override

@@ -485,11 +485,14 @@ public final class NamespaceHandlers {
   }
 
   private CompletableFuture<Empty> deletePath(PeerIdentity peer, DeleteRequest request) {
-    DeleteRequest.Builder delete = request.toBuilder().clearCall();
+    DeleteRequest.Builder delete = request.toBuilder().clearCall().clearRefuseIfWritten();
+    boolean checksWriters = FeatureLevel.of(state.getSummary()).trashesWrittenFiles();
     if (isTrashDisabled()) {
-      delete.clearUseTrash().clearTrashIfWritten();
-    } else if (request.getTrashIfWritten()
-        && !FeatureLevel.of(state.getSummary()).trashesWrittenFiles()) {
+      delete
+          .clearUseTrash()
+          .clearTrashIfWritten()
+          .setRefuseIfWritten(request.getTrashIfWritten() && checksWriters);
+    } else if (request.getTrashIfWritten() && !checksWriters) {
       delete
           .clearTrashIfWritten()
           .setUseTrash(

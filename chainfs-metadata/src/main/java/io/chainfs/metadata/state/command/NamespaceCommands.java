@@ -323,6 +323,10 @@ public final class NamespaceCommands {
       resolved.checkNoChildren();
     }
     SnapshotCommands.checkDeletion(tables, resolved);
+    if (request.getRefuseIfWritten() && !entry.isDirectory()) {
+      tables.leases.checkClosed(resolved);
+      tables.writerRecords.checkNotSuspended(resolved);
+    }
     if (tables.leases.getTree().containsInode(entry.getFileId())) {
       tables.unfencedDeletions.addDeletion(entry.getFileId(), resolved.path());
     }

@@ -83,6 +83,7 @@ final class UploadCommands {
             .setBucketId(object.getBucket().getFileId())
             .setElapsedMillis(tables.counters.getElapsedMillis())
             .addAllQuotaDirectoryIds(listAncestorIds(resolved))
+            .setPrivateDepth(findPrivateDepth(object))
             .build();
     tables.uploads.addUpload(upload);
     addAccessLimit(upload, request);
@@ -185,7 +186,10 @@ final class UploadCommands {
             .setChildCount(directory.inode().getChildCount() - parts.size())
             .build(),
         SnapshotScope.getDefaultInstance());
-    int parentMode = Permissions.deriveParentMode(ancestor.inode().getMode(), file.getMode());
+    int parentMode =
+        resolved.getExistingDepth() < upload.getPrivateDepth()
+            ? 0700
+            : Permissions.deriveParentMode(ancestor.inode().getMode(), file.getMode());
     DirectoryEntry parent =
         commands.createAncestors(caller, resolved, ancestor, parentMode, timeMillis);
     if (upload.hasAccessLimit()) {
@@ -252,6 +256,29 @@ final class UploadCommands {
           addedEntries - (charged ? 1 + parts.getFileCount() : 0),
           releasedBytes);
     }
+  }
+
+  private int findPrivateDepth(ObjectPath object) {
+    if (!tables.counters.getFeatureLevel().recordsPrivateAncestors()) {
+      return 0;
+    }
+    List<DirectoryEntry> entries = object.resolved().entries();
+    for (int depth = entries.size() - 1; depth > object.bucketDepth(); depth--) {
+      Inode entry = entries.get(depth).inode();
+      Inode parent = entries.get(depth - 1).inode();
+      int recreatedMode =
+          Permissions.deriveParentMode(parent.getMode(), NamespaceCommands.DEFAULT_FILE_MODE);
+      int otherAccess = entry.getMode() & 0007;
+      int grantedMode =
+          entry.getGroup().equals(parent.getGroup())
+              ? entry.getMode()
+              : otherAccess << 3 | otherAccess;
+      // Write access reveals nothing.
+      if (entry.getDirectory() && (recreatedMode & ~grantedMode & 0055) != 0) {
+        return depth;
+      }
+    }
+    return 0;
   }
 
   private static DirectoryEntry checkDestination(Caller caller, ResolvedPath resolved)

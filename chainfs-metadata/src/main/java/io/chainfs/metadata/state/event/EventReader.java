@@ -52,7 +52,8 @@ public record EventReader(EventLog log, Namespace namespace, Counters counters) 
         path.toString(),
         path.getDepth(),
         request.getReportAppends(),
-        request.getReportPermissions());
+        request.getReportPermissions(),
+        request.getReportDenials());
   }
 
   /** Each event has the permissions of its own time. This check adds those of the present. */

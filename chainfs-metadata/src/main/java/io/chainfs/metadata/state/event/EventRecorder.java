@@ -124,15 +124,19 @@ public record EventRecorder(
   }
 
   /**
-   * Records a change of attributes only if it can give some user access.
+   * Records a change of attributes only if it can give some user access, or hide a directory.
    *
    * @param resolved has the entry before the change
    */
   public void recordPermissions(ResolvedPath resolved, Inode changed, long timeMillis) {
     Inode previous = extractPermissions(resolved.getLastEntry().inode());
     int publicMode = changed.getDirectory() ? PUBLIC_LISTING_MODE : PUBLIC_READING_MODE;
+    boolean hidesDirectory =
+        changed.getDirectory()
+            && (changed.getMode() & publicMode) != publicMode
+            && counters.getFeatureLevel().recordsDenials();
     if (isEnabled()
-        && (previous.getMode() & publicMode) != publicMode
+        && ((previous.getMode() & publicMode) != publicMode || hidesDirectory)
         && !previous.equals(extractPermissions(changed))) {
       log.addRecord(
           createRecord(EVENT_PERMISSIONS, resolved, timeMillis).setPreviousPermissions(previous));

@@ -20,14 +20,19 @@ import java.util.List;
  * @param path normalized, and with {@code depth} components
  */
 public record WatchFilter(
-    Caller caller, String path, int depth, boolean reportAppends, boolean reportPermissions) {
+    Caller caller,
+    String path,
+    int depth,
+    boolean reportAppends,
+    boolean reportPermissions,
+    boolean reportDenials) {
   /** Returns up to two events, without cursors. */
   List<NamespaceEvent> selectEvents(EventRecord record) {
     NamespaceEvent event = record.getEvent();
     boolean pathVisible =
         isVisible(event.getPath(), event.getDirectory(), record.getPathRestrictionsList());
     if (event.getType() == EVENT_PERMISSIONS) {
-      return pathVisible && reportPermissions && wasDenied(record) ? List.of(event) : List.of();
+      return pathVisible && reportPermissions ? selectPermissionEvent(record) : List.of();
     }
     if (event.getType() == EVENT_RENAME) {
       boolean destinationVisible =
@@ -45,6 +50,16 @@ public record WatchFilter(
     return !pathVisible || (event.getType() == EVENT_APPEND && !reportAppends)
         ? List.of()
         : addClose(event, record);
+  }
+
+  private List<NamespaceEvent> selectPermissionEvent(EventRecord record) {
+    NamespaceEvent event = record.getEvent();
+    if (wasDenied(record)) {
+      return List.of(event.toBuilder().setMoved(reportDenials).build());
+    }
+    return reportDenials && event.getDirectory() && caller.getRestricted()
+        ? List.of(event)
+        : List.of();
   }
 
   /** A caller who could already read the entry has missed nothing. */

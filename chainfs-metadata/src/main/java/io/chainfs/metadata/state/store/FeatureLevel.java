@@ -56,7 +56,10 @@ public enum FeatureLevel {
       case CHANGE_OBJECT, EXPIRE_UPLOADS, CREATE_ACCESS_KEY, DELETE_ACCESS_KEY -> LEVEL_5;
       case CREATE_SNAPSHOT, DELETE_SNAPSHOT, SET_SNAPSHOT_SCHEDULE -> LEVEL_5;
       case SET_ATTRIBUTES -> command.getSetAttributes().hasOriginId() ? LEVEL_6 : LEVEL_1;
-      case DELETE -> command.getDelete().getTrashIfWritten() ? LEVEL_6 : LEVEL_1;
+      case DELETE ->
+          command.getDelete().getTrashIfWritten() || command.getDelete().getRefuseIfWritten()
+              ? LEVEL_6
+              : LEVEL_1;
       case RECORD_REVOCATIONS -> LEVEL_6;
       case APPEND -> {
         if (command.getAppend().hasTruncatedLength()) {
@@ -253,6 +256,16 @@ public enum FeatureLevel {
 
   /** A lease recovery sets {@code OpenFile.fenced_lease_epoch}. */
   public boolean recordsFencedEpochs() {
+    return isAtLeast(LEVEL_6);
+  }
+
+  /** A public directory that becomes private has an {@code EVENT_PERMISSIONS}. */
+  public boolean recordsDenials() {
+    return isAtLeast(LEVEL_6);
+  }
+
+  /** A multipart upload stores {@code UploadRecord.private_depth}. */
+  public boolean recordsPrivateAncestors() {
     return isAtLeast(LEVEL_6);
   }
 
