@@ -31,11 +31,19 @@ class PauseHistoryTest {
 
   @Test
   void everLongerPausesDelayNoChangeBeyondTheLimit() {
-    for (int pauseMillis : List.of(50, 150, 400)) {
+    for (int pauseMillis : List.of(50, 150, 240)) {
       members.forEach(member -> isReplacedInPause(member, pauseMillis));
     }
 
     assertThat(isReplacedInPause(members.get(0), 130)).isTrue();
+  }
+
+  @Test
+  void freezesAmongShortPausesDoNotRaiseTheTimeout() {
+    members.forEach(member -> isReplacedInPause(member, 20));
+    members.forEach(member -> isReplacedInPause(member, 900));
+
+    assertThat(isReplacedInPause(members.get(0), 60)).isTrue();
   }
 
   @Test

@@ -16,6 +16,9 @@ final class PauseHistory {
   /** A longer pause in a cluster without shorter ones is a fault, which a change shortens. */
   private static final long MAX_ISOLATED_PAUSE_NANOS = Duration.ofMillis(60).toNanos();
 
+  /** A longer pause is a freeze in any cluster, and must not delay the next one's detection. */
+  private static final long MAX_PAUSE_NANOS = Duration.ofMillis(250).toNanos();
+
   private static final int TIMEOUT_FACTOR = 2;
 
   /** Bounds what the pauses add to the stall of a real freeze. */
@@ -36,8 +39,8 @@ final class PauseHistory {
   }
 
   void recordPause(long storageId, long pauseNanos) {
-    boolean isolated = pauseNanos > MAX_ISOLATED_PAUSE_NANOS && typicalNanos == 0;
-    if (pauseNanos >= MIN_PAUSE_NANOS && !isolated) {
+    long maxNanos = typicalNanos == 0 ? MAX_ISOLATED_PAUSE_NANOS : MAX_PAUSE_NANOS;
+    if (pauseNanos >= MIN_PAUSE_NANOS && pauseNanos <= maxNanos) {
       longestNanosByStorageId.merge(storageId, Math.min(pauseNanos, MAX_TIMEOUT_NANOS), Math::max);
     }
   }
