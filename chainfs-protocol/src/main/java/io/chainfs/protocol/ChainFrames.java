@@ -10,7 +10,7 @@ import io.netty.buffer.ByteBuf;
  * <p>Layout after the type byte, with sizes in bytes:
  *
  * <pre>
- * 1     flags
+ * 1     flags, whose upper four bits hold the backlog
  * 8     stamp, which identifies the stream
  * 8     offset in the block
  * 4     CRC32C of the payload, XOR a hash of flags, stamp and offset
@@ -34,6 +34,13 @@ public final class ChainFrames {
 
   /** Flag of an empty packet between members: the head has acked the bytes below its offset. */
   public static final int REPLICATED = 8;
+
+  private static final int BACKLOG_SHIFT = 4;
+
+  /** The bytes that each value of the upper four flag bits stands for. */
+  private static final int[] BACKLOG_KIBIBYTES = {
+    0, 16, 24, 32, 48, 64, 96, 128, 192, 256, 384, 512, 768, 1024, 1536, 2048
+  };
 
   private static final int FLAGS_INDEX = 1;
   private static final int STAMP_INDEX = 2;
@@ -72,6 +79,21 @@ public final class ChainFrames {
 
   public static int getFlags(ByteBuf frame) {
     return frame.getUnsignedByte(frame.readerIndex() + FLAGS_INDEX);
+  }
+
+  /** Returns the flags with which a log reports {@code unsentBytes} after the packet. */
+  public static int encodeBacklog(long unsentBytes) {
+    int index = 0;
+    while (index + 1 < BACKLOG_KIBIBYTES.length
+        && BACKLOG_KIBIBYTES[index + 1] <= unsentBytes >> 10) {
+      index++;
+    }
+    return index << BACKLOG_SHIFT;
+  }
+
+  /** Returns the reported backlog, rounded down. Writers before 0.6.0 always report 0. */
+  public static int decodeBacklogBytes(int flags) {
+    return BACKLOG_KIBIBYTES[flags >> BACKLOG_SHIFT] << 10;
   }
 
   public static long getStamp(ByteBuf frame) {

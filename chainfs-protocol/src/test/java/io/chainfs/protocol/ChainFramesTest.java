@@ -14,7 +14,7 @@ class ChainFramesTest {
   @Test
   void packetsRoundTripAtAnyBufferPosition() throws Exception {
     for (int trial = 0; trial < 2000; trial++) {
-      int flags = random.nextInt(16);
+      int flags = random.nextInt(256);
       long stamp = random.nextLong();
       long offset = random.nextLong();
       int payloadBytes = random.nextInt(3000);
@@ -27,6 +27,20 @@ class ChainFramesTest {
       assertThat(ChainFrames.getOffset(frame)).isEqualTo(offset);
       assertThat(ChainFrames.getPayloadBytes(frame)).isEqualTo(payloadBytes);
     }
+  }
+
+  @Test
+  void backlogIsRoundedDownAndLeavesTheOtherFlags() {
+    assertThat(ChainFrames.encodeBacklog((16 << 10) - 1)).isZero();
+    for (int unsentBytes = 16 << 10; unsentBytes < 3 << 20; unsentBytes += 1000) {
+      int flags = ChainFrames.encodeBacklog(unsentBytes);
+
+      assertThat(flags & ~0xF0).isZero();
+      assertThat(ChainFrames.decodeBacklogBytes(flags | ChainFrames.FLUSH))
+          .isBetween(unsentBytes * 2 / 3, unsentBytes);
+    }
+    assertThat(ChainFrames.decodeBacklogBytes(ChainFrames.encodeBacklog(Long.MAX_VALUE)))
+        .isEqualTo(2 << 20);
   }
 
   @Test

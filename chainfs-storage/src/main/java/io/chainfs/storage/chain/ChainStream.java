@@ -221,6 +221,7 @@ final class ChainStream implements ChainLink.StreamListener, ActiveReplica.Appen
       flushTimer.recordExhaustedCredit();
       creditExhaustedNanos = context.loop().nanoTime();
     }
+    window.recordBacklog(ChainFrames.decodeBacklogBytes(flags));
     window.recordReceipt(appender.getReceivedLength());
     discountDelayedBytes();
     startTicking();

@@ -12,6 +12,10 @@ import java.util.Set;
  * per byte. If the budget has fewer quanta than there are backlogged streams, heads admit the
  * streams in round-robin order of their clients. Other members admit all: if they too held credit
  * for streams that wait elsewhere, two nodes could wait for each other.
+ *
+ * <p>A log whose backlog is a multiple of the others' mean has that <i>weight</i>, and its turn has
+ * as many quanta. With equal turns, a busy log would get the rate of the others, and fall behind
+ * until they had all caught up. See journal/dense-failures.md.
  */
 final class CreditAllocator {
   private static final int MIN_WINDOW_BYTES = 4 << 10;
@@ -20,6 +24,8 @@ final class CreditAllocator {
 
   /** The windows of streams that are not backlogged add up to this many budgets. */
   private static final int OVERCOMMIT_FACTOR = 4;
+
+  private static final int MAX_WEIGHT = 16;
 
   /** The backlogged streams of one client. */
   private static final class Client {
@@ -38,6 +44,10 @@ final class CreditAllocator {
 
   private int windowCount;
   private int admittedCount;
+
+  // The streams whose writers report a backlog, and the sum of those reports.
+  private int reportedBacklogCount;
+  private long reportedBacklogBytes;
 
   CreditAllocator(CreditBudget budget, long maxWindowBytes, boolean head) {
     this.budget = budget;
@@ -66,6 +76,26 @@ final class CreditAllocator {
     windowCount += count;
   }
 
+  /** Replaces one stream's reported backlog. */
+  void replaceBacklog(int oldBytes, int newBytes) {
+    reportedBacklogCount += Integer.signum(newBytes) - Integer.signum(oldBytes);
+    reportedBacklogBytes += newBytes - oldBytes;
+  }
+
+  private int computeWeight(int backlogBytes) {
+    if (backlogBytes == 0 || reportedBacklogCount == 1) {
+      return 1;
+    }
+    long meanBytes = (reportedBacklogBytes - backlogBytes) / (reportedBacklogCount - 1);
+    return (int)
+        Math.max(1, Math.min(MAX_WEIGHT, backlogBytes / Math.max(quantumBytes, meanBytes)));
+  }
+
+  /** Returns the least window of a member that is no head, or 0. It covers the head's grant. */
+  long getMinWindowBytes(int backlogBytes) {
+    return head || backlogBytes == 0 ? 0 : computeWeight(backlogBytes) * quantumBytes;
+  }
+
   /**
    * A member's window must not split the quantum that its head grants. A client cannot extend its
    * share with the windows of streams that are briefly idle.
@@ -85,13 +115,13 @@ final class CreditAllocator {
         head ? MIN_WINDOW_BYTES : quantumBytes, Math.min(shareBytes, MAX_IDLE_WINDOW_BYTES));
   }
 
-  /** Returns the window of an admitted stream. */
-  long getShareBytes(long clientId) {
+  /** Returns the window of an admitted stream that counts as {@code shareCount} streams. */
+  long getShareBytes(long clientId, int shareCount) {
     Client client = getClient(clientId);
     long clientBytes =
         Math.min(budget.getClientBytes(), budget.getTotalBytes() / clientsById.size());
     int streamCount = client.admittedCount + client.waitingWindows.size();
-    return Math.max(quantumBytes, Math.min(clientBytes / streamCount, maxWindowBytes));
+    return Math.min(shareCount * Math.max(quantumBytes, clientBytes / streamCount), maxWindowBytes);
   }
 
   /** Admits a stream unless it would overtake another or exceed a limit. */
@@ -134,9 +164,9 @@ final class CreditAllocator {
     updateClient(window.getClientId());
   }
 
-  void removeAdmitted(long clientId) {
-    getClient(clientId).admittedCount--;
-    admittedCount--;
+  void removeAdmitted(long clientId, int shareCount) {
+    getClient(clientId).admittedCount -= shareCount;
+    admittedCount -= shareCount;
     updateClient(clientId);
   }
 
@@ -157,10 +187,13 @@ final class CreditAllocator {
     CreditWindow window = client.waitingWindows.iterator().next();
     readyClients.remove(client);
     client.waitingWindows.remove(window);
-    client.admittedCount++;
-    admittedCount++;
+    // Unless another client waits, the stream has no turn to defend, and its client's limit holds.
+    int weight = readyClients.isEmpty() ? 1 : computeWeight(window.getBacklogBytes());
+    int shareCount = (int) Math.max(1, Math.min(weight, getTotalLimit() / 2));
+    client.admittedCount += shareCount;
+    admittedCount += shareCount;
     updateReadiness(client);
-    window.onAdmitted();
+    window.onAdmitted(shareCount, weight > 1 ? weight * quantumBytes : 0);
   }
 
   private void updateReadiness(Client client) {

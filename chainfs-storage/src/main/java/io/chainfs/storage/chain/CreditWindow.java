@@ -28,6 +28,14 @@ final class CreditWindow {
   private long receivedLength;
   private long sendLimit;
   private long backlogThresholdBytes = Limits.INITIAL_CREDIT_BYTES / 2;
+
+  /** The writer's largest report since one of 0, which is about the size of its pending flush. */
+  private int backlogBytes;
+
+  // The current or last admission: as how many streams it counts, and where it may first yield.
+  private int shareCount;
+  private long turnEndLength;
+
   private boolean usedSinceTick;
   private int stalledTickCount;
 
@@ -60,6 +68,18 @@ final class CreditWindow {
     return state == State.WAITING;
   }
 
+  int getBacklogBytes() {
+    return backlogBytes;
+  }
+
+  /** {@code unsentBytes} is what the writer has reported with its latest packet. */
+  void recordBacklog(int unsentBytes) {
+    if (unsentBytes == 0 ? backlogBytes > 0 : unsentBytes > backlogBytes) {
+      allocator.replaceBacklog(backlogBytes, unsentBytes);
+      backlogBytes = unsentBytes;
+    }
+  }
+
   void recordReceipt(long length) {
     allocator.getBudget().addUnackedBytes(length - receivedLength);
     receivedLength = length;
@@ -69,7 +89,7 @@ final class CreditWindow {
     usedSinceTick = true;
     if (state == State.IDLE && getUnackedBytes() > 0) {
       if (allocator.tryAdmit(clientId)) {
-        onAdmitted();
+        onAdmitted(/* newShareCount= */ 1, /* turnBytes= */ 0);
       } else {
         state = State.DRAINING;
       }
@@ -85,6 +105,7 @@ final class CreditWindow {
     stalledTickCount = 0;
     boolean drained = length == receivedLength;
     if (state == State.ADMITTED
+        && (backlogBytes == 0 || receivedLength >= turnEndLength)
         && (allocator.mustYield(clientId)
             || (drained && length < sendLimit && !allocator.hasSpareQuanta()))) {
       state = State.YIELDING;
@@ -101,8 +122,9 @@ final class CreditWindow {
     if (state == State.IDLE) {
       sendLimit = ackedLength + idleWindowBytes;
     } else if (state == State.ADMITTED) {
-      sendLimit = ackedLength + allocator.getShareBytes(clientId);
+      sendLimit = ackedLength + allocator.getShareBytes(clientId, shareCount);
     }
+    sendLimit = Math.max(sendLimit, ackedLength + allocator.getMinWindowBytes(backlogBytes));
     return sendLimit;
   }
 
@@ -133,6 +155,7 @@ final class CreditWindow {
   /** Must be the last call that changes the window. */
   void release() {
     allocator.addWindowCount(-1);
+    recordBacklog(0);
     discountUnackedBytes();
   }
 
@@ -143,7 +166,9 @@ final class CreditWindow {
     changeState(State.IDLE);
   }
 
-  void onAdmitted() {
+  void onAdmitted(int newShareCount, long turnBytes) {
+    shareCount = newShareCount;
+    turnEndLength = ackedLength + turnBytes;
     state = State.ADMITTED;
     usedSinceTick = true;
     stalledTickCount = 0;
@@ -155,12 +180,13 @@ final class CreditWindow {
   private void changeState(State newState) {
     boolean wasAdmitted = isAdmitted();
     boolean wasWaiting = state == State.WAITING;
+    int previousShareCount = shareCount;
     state = newState;
     if (newState == State.WAITING) {
       allocator.addWaiting(this);
     }
     if (wasAdmitted) {
-      allocator.removeAdmitted(clientId);
+      allocator.removeAdmitted(clientId, previousShareCount);
     } else if (wasWaiting) {
       allocator.removeWaiting(this);
     }

@@ -96,6 +96,43 @@ class CreditAllocatorTest {
   }
 
   @Test
+  void turnOfAStreamIsProportionalToItsBacklog() {
+    allocator = createAllocator(512 << 10, /* head= */ true);
+    List<CreditWindow> windows = createWindowsWithOneLargeBacklog();
+
+    serveWindows(10 * windows.size());
+
+    long ordinaryBytes = windows.get(1).getSendLimit();
+    assertThat(windows.get(0).getSendLimit()).isBetween(6 * ordinaryBytes, 16 * ordinaryBytes);
+  }
+
+  /** A stream is admitted again, with another weight, before its earlier admission is removed. */
+  @Test
+  void changedWeightLeavesNoQuantumInUse() {
+    allocator = createAllocator(512 << 10, /* head= */ true);
+    List<CreditWindow> windows = createWindowsWithOneLargeBacklog();
+    serveWindows(windows.size());
+    windows.subList(1, windows.size()).forEach(CreditWindow::release);
+    CreditWindow busy = windows.get(0);
+    busy.recordReceipt(busy.getSendLimit());
+    busy.recordAck(busy.getSendLimit());
+
+    busy.release();
+
+    assertThat(LongStream.range(0, 17).mapToObj(this::createBackloggedWindow))
+        .filteredOn(CreditWindow::isAdmitted)
+        .hasSize(16);
+  }
+
+  @Test
+  void otherMembersDoNotSplitAWeightedTurn() {
+    allocator = createAllocator(512 << 10, /* head= */ false);
+    List<CreditWindow> windows = createWindowsWithOneLargeBacklog();
+
+    assertThat(windows.get(0).grantCredit()).isEqualTo(10 * windows.get(1).grantCredit());
+  }
+
+  @Test
   void otherMembersAdmitEveryStream() {
     allocator = createAllocator(8 << 10, /* head= */ false);
 
@@ -119,6 +156,30 @@ class CreditAllocatorTest {
     CreditWindow window = createWindow(clientId);
     window.recordReceipt(Limits.INITIAL_CREDIT_BYTES);
     return window;
+  }
+
+  /** The first backlog is ten times that of the others. Each stream has its own client. */
+  private List<CreditWindow> createWindowsWithOneLargeBacklog() {
+    List<CreditWindow> windows =
+        LongStream.range(0, 50).mapToObj(this::createBackloggedWindow).toList();
+    windows.forEach(window -> window.recordBacklog(100 << 10));
+    windows.get(0).recordBacklog(1000 << 10);
+    windows.stream()
+        .filter(window -> !window.isAdmitted())
+        .forEach(window -> window.recordAck(Limits.INITIAL_CREDIT_BYTES));
+    return windows;
+  }
+
+  private void serveWindows(int windowCount) {
+    for (int count = 0; count < windowCount; count++) {
+      CreditWindow window = admittedWindows.remove();
+      long length = Math.max(Limits.INITIAL_CREDIT_BYTES, window.grantCredit());
+      window.recordReceipt(length);
+      window.recordAck(length);
+      if (window.isAdmitted() && !admittedWindows.contains(window)) {
+        admittedWindows.add(window);
+      }
+    }
   }
 
   private static long sumGrants(List<CreditWindow> windows) {

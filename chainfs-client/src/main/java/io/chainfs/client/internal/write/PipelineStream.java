@@ -305,7 +305,8 @@ final class PipelineStream implements StreamLinks.Listener {
             || endLength - syncLength >= getStepBytes()
             || (syncLength < flushLength && endLength >= flushLength);
     links.sendPacket(
-        sync ? ChainFrames.FLUSH : 0,
+        (sync ? ChainFrames.FLUSH : 0)
+            | (bulk ? 0 : ChainFrames.encodeBacklog(requestedLength - endLength)),
         sentLength,
         segment.getData(),
         segment.toIndex(offset),
