@@ -48,6 +48,7 @@ final class Registration {
   private final Settings settings;
   private final String kernelBootId;
   private final NodeDirectories directories;
+  private boolean largeBatchesAllowed;
 
   Registration(
       EventLoop loop,
@@ -131,8 +132,15 @@ final class Registration {
   /** Requires an accepted node. Completes when its files have the level's format version. */
   CompletableFuture<Void> recordFeatureLevel(Authority authority) {
     return authority.getFeatureLevel() >= FormatVersion.RAISING_FEATURE_LEVEL
-        ? store.raiseFormatVersion()
+        ? store.raiseFormatVersion().thenRun(this::allowLargeBatches)
         : CompletableFuture.completedFuture(null);
+  }
+
+  private void allowLargeBatches() {
+    if (!largeBatchesAllowed) {
+      largeBatchesAllowed = true;
+      shards.runOnAll(shard -> shard.getStore().allowLargeBatches());
+    }
   }
 
   private String getHost() {

@@ -39,6 +39,10 @@ final class Batch {
     content.writerIndex(BatchHeader.BYTES);
   }
 
+  int getMemoryBytes() {
+    return memory.capacity();
+  }
+
   ByteBuf getContent() {
     return content;
   }

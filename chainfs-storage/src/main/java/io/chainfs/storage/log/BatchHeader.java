@@ -18,7 +18,10 @@ import org.jspecify.annotations.Nullable;
  */
 record BatchHeader(long salt, long position, long sequence, int payloadBytes, int payloadChecksum) {
   static final int BYTES = 40;
-  static final int MAX_BATCH_BYTES = 512 << 10;
+  static final int MAX_BATCH_BYTES = 4 << 20;
+
+  /** Releases up to 0.5.0 take a larger batch for a torn write. */
+  static final int MAX_SMALL_BATCH_BYTES = 512 << 10;
 
   private static final int MAGIC = 0x43464231; // "CFB1"
   private static final int CHECKSUM_INDEX = BYTES - Integer.BYTES;
@@ -57,7 +60,7 @@ record BatchHeader(long salt, long position, long sequence, int payloadBytes, in
   static OptionalLong findLaterBatch(DiskFile file, long start, long end, long salt, long position)
       throws IOException {
     long limit = Math.min(end, file.getSize() & -Disk.PAGE_BYTES);
-    ByteBuf pages = Unpooled.wrappedBuffer(new byte[(int) Math.min(MAX_BATCH_BYTES, end)]);
+    ByteBuf pages = Unpooled.wrappedBuffer(new byte[(int) Math.min(MAX_SMALL_BATCH_BYTES, end)]);
     for (long offset = start; offset < limit; offset += pages.capacity()) {
       int length = (int) Math.min(pages.capacity(), limit - offset);
       file.read(offset, pages.nioBuffer(0, length));

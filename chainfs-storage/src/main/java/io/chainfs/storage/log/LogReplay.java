@@ -150,8 +150,8 @@ public final class LogReplay {
   private void replaySegments(CheckpointHeader checkpoint, ReplayHandler handler)
       throws IOException {
     LogLayout oldLayout = new LogLayout(layout.shardIndex(), checkpoint.segmentBytes(), 0);
-    ByteBuf payload = Unpooled.wrappedBuffer(new byte[oldLayout.getBatchCapacity()]);
-    ByteBuf previous = Unpooled.wrappedBuffer(new byte[oldLayout.getBatchCapacity()]).clear();
+    ByteBuf payload = Unpooled.wrappedBuffer(new byte[oldLayout.getLargeBatchCapacity()]);
+    ByteBuf previous = Unpooled.wrappedBuffer(new byte[oldLayout.getLargeBatchCapacity()]).clear();
     long previousAddress = ReplayHandler.NO_ADDRESS;
     long address = checkpoint.startAddress();
     while (true) {
@@ -257,7 +257,7 @@ public final class LogReplay {
     for (int number : segmentNumbers.tailSet(lastNumber)) {
       long start = number == lastNumber ? LogLayout.getOffset(address) : 0;
       long end =
-          number == lastNumber ? oldLayout.segmentBytes() : 2L * oldLayout.getBatchCapacity();
+          number == lastNumber ? oldLayout.segmentBytes() : 2L * oldLayout.getLargeBatchCapacity();
       try (DiskFile file = directory.open(layout.getSegmentName(number), Directory.Mode.READ)) {
         OptionalLong laterAddress = BatchHeader.findLaterBatch(file, start, end, salt, address);
         if (laterAddress.isPresent()) {

@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * Reads of replicas visit only some data records, and so miss most damage there.
  */
 final class LogVerifier implements Disk.Task {
-  private static final int READ_BYTES = 2 * BatchHeader.MAX_BATCH_BYTES;
+  private static final int READ_BYTES = 2 * BatchHeader.MAX_SMALL_BATCH_BYTES;
 
   private final EventLoop loop;
   private final Volume volume;
@@ -31,6 +31,9 @@ final class LogVerifier implements Disk.Task {
   private final CompletableFuture<Void> result = new CompletableFuture<>();
   private long address;
   private boolean checkpointVerified;
+
+  /** The size of the batch at {@link #address}, if the previous read has ended inside it. */
+  private int partialBatchBytes;
 
   private LogVerifier(
       EventLoop loop, Volume volume, SegmentedLog log, CheckpointHeader checkpoint) {
@@ -93,27 +96,37 @@ final class LogVerifier implements Disk.Task {
             ? LogLayout.getOffset(endAddress)
             : layout.segmentBytes();
     int remainingBytes = endOffset - LogLayout.getOffset(address);
-    ByteBuf batches = Unpooled.wrappedBuffer(new byte[Math.min(READ_BYTES, remainingBytes)]);
+    int readBytes = Math.min(Math.max(READ_BYTES, partialBatchBytes), remainingBytes);
+    ByteBuf batches = Unpooled.wrappedBuffer(new byte[readBytes]);
     String name = layout.getSegmentName(number);
     try (DiskFile file = directory.open(name, Directory.Mode.READ_UNCACHED)) {
       file.read(LogLayout.getOffset(address), batches.nioBuffer());
     }
-    int minBytes = remainingBytes > READ_BYTES ? BatchHeader.MAX_BATCH_BYTES : 1;
-    while (batches.isReadable(minBytes)) {
+    partialBatchBytes = 0;
+    while (batches.isReadable()) {
       int index = batches.readerIndex();
       BatchHeader header = BatchHeader.parse(batches, index);
-      if (header == null
-          || header.salt() != salt
-          || header.position() != address
-          || !header.matchesPayload(
-              batches.slice(index + BatchHeader.BYTES, header.payloadBytes()))) {
-        throw new CorruptDataException(
-            "%s is corrupt at offset=%d".formatted(name, LogLayout.getOffset(address)));
+      if (header == null || header.salt() != salt || header.position() != address) {
+        throw createCorruptionError(name);
       }
       int batchBytes = BatchHeader.getPaddedBytes(header.payloadBytes());
+      if (!batches.isReadable(batchBytes) && readBytes < remainingBytes) {
+        partialBatchBytes = batchBytes;
+        return;
+      }
+      if (!batches.isReadable(batchBytes)
+          || !header.matchesPayload(
+              batches.slice(index + BatchHeader.BYTES, header.payloadBytes()))) {
+        throw createCorruptionError(name);
+      }
       batches.skipBytes(batchBytes);
       address = layout.normalizeAddress(address + batchBytes);
     }
+  }
+
+  private CorruptDataException createCorruptionError(String name) {
+    return new CorruptDataException(
+        "%s is corrupt at offset=%d".formatted(name, LogLayout.getOffset(address)));
   }
 
   @Override

@@ -13,8 +13,8 @@
  *
  * <p>The format version is 2. From feature level 6, the checkpoint of shard 0 has the version 3,
  * with the same layout. Integers are big-endian, checksums are CRC32C, and sizes are in bytes. An
- * address is a segment number (4) and an offset (4). A batch has at most 512 KiB, and is padded to
- * a multiple of 4 KiB:
+ * address is a segment number (4) and an offset (4). A batch has at most 512 KiB, or 4 MiB from
+ * that level, and is padded to a multiple of 4 KiB:
  *
  * <pre>
  * "CFB1" (4), salt (8), address (8), sequence number (8), payload length (4),

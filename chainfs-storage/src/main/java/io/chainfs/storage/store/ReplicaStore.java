@@ -88,6 +88,9 @@ public interface ReplicaStore {
    */
   CompletableFuture<Void> raiseFormatVersion();
 
+  /** Requires that {@link #raiseFormatVersion} of shard 0 has completed. */
+  void allowLargeBatches();
+
   /** Returns the highest metadata log index that is durably recorded. */
   long getWitnessedLogIndex();
 

@@ -343,6 +343,11 @@ final class ShardStore implements ReplicaStore, SegmentedLog.Listener, StoredRep
     return formatRaised.copy();
   }
 
+  @Override
+  public void allowLargeBatches() {
+    log.allowLargeBatches();
+  }
+
   private void useRaisedFormat() {
     checkpointer.raiseFormatVersion();
     nodeState.raiseFormatVersion();
