@@ -102,6 +102,7 @@ One file for each design decision, and one in [bugs](bugs) for each class of bug
 - [The standby on the node and in the writer](standby-follower.md)
 - [Connecting a chain before it changes](standby-links.md)
 - [Standbys on a saturated disk](standby-pacing.md)
+- [Failures among 2,000 uneven writers](dense-failures.md)
 - [Standby replicas](standby-replica.md)
 - [Replacing a standby without losing it](standby-successor.md)
 - [The tail of a chain change](chain-change-tail.md)
@@ -335,6 +336,7 @@ One file for each design decision, and one in [bugs](bugs) for each class of bug
 - [A rebuild kept a slow target](bugs/slow-rebuild-target.md)
 - [A slow source delayed repair](bugs/slow-repair-source.md)
 - [A job of small files stopped every log](bugs/small-files-stop-logs.md)
+- [Busy logs starved after a failure on a saturated disk](bugs/busy-logs-starve-after-a-failure.md)
 - [Small logs after large ones exhausted direct memory](bugs/small-logs-exhaust-memory.md)
 - [Smaller wrong reports from the record](bugs/smaller-wrong-reports.md)
 - [The snapshot scrubber verified the page cache](bugs/snapshot-scrubber-reads-page-cache.md)
