@@ -378,4 +378,5 @@ One file for each design decision, and one in [bugs](bugs) for each class of bug
 - [Hadoop's vectored reads failed with the client's own exceptions](bugs/vectored-read-errors.md)
 - [A stall ended the metadata warm-up](bugs/warm-up-ends-after-a-stall.md)
 - [A writer abandoned every slow chain until it failed](bugs/writer-abandons-every-slow-chain.md)
+- [In a partition, writers were sent to nodes that they could not reach](bugs/writers-sent-across-partition.md)
 - [Wrong reports about nodes and blocks](bugs/wrong-node-and-block-reports.md)

@@ -18,6 +18,7 @@ import io.chainfs.protocol.message.LocateBlocksRequest;
 import io.chainfs.protocol.message.LocatedBlock;
 import io.chainfs.protocol.message.OpenWriterResponse;
 import io.chainfs.protocol.message.RecoverLeaseRequest;
+import io.chainfs.protocol.message.SetMaintenanceRequest;
 import io.chainfs.protocol.message.SnapshotRequest;
 import io.chainfs.transport.TransportSettings;
 import io.chainfs.transport.rpc.ClusterLocator;
@@ -165,6 +166,16 @@ public final class ClientHost extends SimulatedHost {
                   ? collectBlocks(path, endOffset, blocks)
                   : CompletableFuture.completedFuture(blocks);
             });
+  }
+
+  /** Starts a maintenance of one hour. */
+  public CompletableFuture<?> startMaintenance(StorageHost node) {
+    return client.call(
+        AdminMethods.SET_MAINTENANCE,
+        SetMaintenanceRequest.newBuilder()
+            .setNode(node.getAddress())
+            .setDurationMillis(Duration.ofHours(1).toMillis())
+            .build());
   }
 
   public CompletableFuture<DeclareLostResponse> declareLost(String node) {

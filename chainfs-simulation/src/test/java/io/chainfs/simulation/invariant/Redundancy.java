@@ -54,6 +54,10 @@ public final class Redundancy {
 
   /** Returns whether {@code fsck} succeeds, which must be true at its start or at its end. */
   public boolean checkFsck() {
+    if (filterReady(cluster.getStorageHosts()).isEmpty()) {
+      // A member that leads for the first time serves nothing until a node has confirmed its log.
+      return false;
+    }
     boolean hadTooFewHosts = findBlockWithTooFewHosts().isPresent();
     CheckFileRequest request = CheckFileRequest.newBuilder().setPath(path).build();
     boolean healthy =

@@ -12,7 +12,6 @@ import io.chainfs.protocol.message.StandbyState;
 import io.chainfs.simulation.cluster.ClusterOptions;
 import io.chainfs.simulation.cluster.SimulatedCluster;
 import io.chainfs.simulation.cluster.StorageHost;
-import io.chainfs.testing.ExpectedFailure;
 import io.chainfs.transport.simulation.Simulation;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -21,14 +20,13 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
-/** Stalls of chain changes and standbys that are not fixed. */
+/** Stalls of chain changes and standbys that release 0.5.0 had. */
 class KnownChainStallsTest {
   private final Simulation simulation = new Simulation(1);
   private SimulatedCluster cluster;
   private List<StorageHost> nodes;
 
   @Test
-  @ExpectedFailure("stalled logs")
   void writerRebuildsItsChainOnItsOwnSideOfAPartition() {
     startCluster(new ClusterOptions().setStorageNodeCount(8));
     List<StorageHost> farSide = nodes.subList(4, 8);
@@ -43,7 +41,6 @@ class KnownChainStallsTest {
   }
 
   @Test
-  @ExpectedFailure("stalled logs")
   void writersKeepTheirChainsInAPartitionOfRacks() {
     startCluster(new ClusterOptions().setStorageNodeCount(6).setRackCount(2));
     List<ScenarioFile> logs = startLogs(8);
@@ -57,13 +54,12 @@ class KnownChainStallsTest {
   }
 
   @Test
-  @ExpectedFailure("stalled logs")
   void plannedMoveKeepsAChainThatHasNoConnectedSuccessor() {
     startCluster(new ClusterOptions().setStorageNodeCount(4));
     List<ScenarioFile> logs = startLogs(8);
     nodes.subList(1, 4).forEach(node -> partitionHosts(nodes.get(0).getName(), node.getName()));
     assertNoStallFor(logs, Duration.ZERO);
-    nodes.get(1).drain();
+    simulation.await(cluster.getDefaultClient().startMaintenance(nodes.get(1)));
 
     assertNoStallFor(logs, Duration.ofSeconds(60));
   }

@@ -3,6 +3,7 @@ package io.chainfs.simulation.scenario;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.chainfs.client.internal.write.FileWriter;
+import io.chainfs.protocol.message.LocatedBlock;
 import io.chainfs.simulation.cluster.ClientHost;
 import io.chainfs.simulation.cluster.ClusterOptions;
 import io.chainfs.simulation.cluster.SimulatedCluster;
@@ -17,17 +18,26 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Random;
+import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.LongStream;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Partitions that leave a usable chain and a quorum. They never heal, and no writer may stall. */
 class PartialPartitionScenarioTest {
   private static final Duration MAX_STALL = Duration.ofSeconds(3);
+
+  /** Each unreachable head or side costs a writer one final timeout. */
+  private static final Duration MAX_RANDOM_STALL = Duration.ofSeconds(4);
+
   private static final Duration FLUSH_INTERVAL = Duration.ofMillis(200);
 
   /** Longer than the default lease.timeout. Each writer fills two blocks and rolls its log. */
   private static final Duration PARTITION_DURATION = Duration.ofSeconds(80);
+
+  private static final Duration RANDOM_PARTITION_DURATION = Duration.ofSeconds(25);
 
   private static final int WRITER_COUNT = 16;
   private static final int RECORD_BYTES = 400;
@@ -83,15 +93,69 @@ class PartialPartitionScenarioTest {
     verifyProgressDuringPartition(List.of(cluster.awaitLeader()), List.of(writers.get(0).client));
   }
 
+  /** Exempts the writers whose open block has no replica on a side that they can use. */
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void randomPartitionStallsNoWriterThatHasAConnectedChain(long seed) {
+    Random random = new Random(new SplittableRandom(seed).nextLong());
+    startCluster(
+        seed,
+        new ClusterOptions()
+            .setStorageNodeCount(
+                4 + random.nextInt(Integer.getInteger("partition.extra.node.count", 7)))
+            .setRackCount(random.nextInt(4)));
+    // Most writers start a block and a file during the partition.
+    addWriters(6, Duration.ofSeconds(5), RECORDS_PER_FILE / 2);
+    RandomPartition partition = new RandomPartition(cluster, random);
+    List<List<StorageHost>> chains = writers.stream().map(LogWriter::locateChain).toList();
+    partition.separateSides();
+    for (LogWriter writer : List.copyOf(writers)) {
+      if (!partition.placeClient(writer.client, chains.get(writer.index))) {
+        writer.client.crash();
+        writers.remove(writer);
+      }
+    }
+    for (int faultCount = random.nextInt(3); faultCount > 0; faultCount--) {
+      StorageHost node = cluster.getStorageHosts().get(random.nextInt(4));
+      simulation.schedule(
+          Duration.ofMillis(random.nextLong(RANDOM_PARTITION_DURATION.toMillis() / 2)),
+          random.nextBoolean()
+              ? cluster::changeLeader
+              : () -> cluster.getDefaultClient().startMaintenance(node));
+    }
+    if (random.nextBoolean()) {
+      // By then, each chain has all its replicas on one side.
+      partition
+          .findExpendableNode()
+          .ifPresent(
+              node ->
+                  simulation.schedule(
+                      RANDOM_PARTITION_DURATION.dividedBy(2),
+                      random.nextBoolean() ? node::crash : node::pause));
+    }
+
+    verifyProgress(RANDOM_PARTITION_DURATION, MAX_RANDOM_STALL);
+  }
+
+  static LongStream listSeeds() {
+    return LongStream.rangeClosed(1, Long.getLong("partition.seed.count", 20));
+  }
+
   private void startWriters(long seed) {
+    startCluster(seed, new ClusterOptions().setStorageNodeCount(8));
+    addWriters(WRITER_COUNT, Duration.ofSeconds(2), RECORDS_PER_FILE);
+  }
+
+  private void startCluster(long seed, ClusterOptions options) {
     simulation = new Simulation(seed);
-    cluster =
-        SimulatedCluster.start(
-            simulation, new ClusterOptions().setStorageNodeCount(8).set("repair.delay", "600s"));
-    for (int index = 0; index < WRITER_COUNT; index++) {
-      writers.add(new LogWriter(cluster.startClient("writer-" + index)));
+    cluster = SimulatedCluster.start(simulation, options.set("repair.delay", "600s"));
+  }
+
+  private void addWriters(int writerCount, Duration interval, int recordsPerFile) {
+    for (int index = 0; index < writerCount; index++) {
+      writers.add(new LogWriter(cluster.startClient("writer-" + index), recordsPerFile));
       // Staggers the block boundaries.
-      simulation.runFor(Duration.ofSeconds(2));
+      simulation.runFor(interval);
     }
   }
 
@@ -101,13 +165,17 @@ class PartialPartitionScenarioTest {
       secondSide.forEach(
           second -> cluster.getNetwork().partition(first.getName(), second.getName()));
     }
-    long endNanos = simulation.nanoTime() + PARTITION_DURATION.toNanos();
+    verifyProgress(PARTITION_DURATION, MAX_STALL);
+  }
+
+  private void verifyProgress(Duration duration, Duration maxStall) {
+    long endNanos = simulation.nanoTime() + duration.toNanos();
     while (!writers.stream().allMatch(writer -> writer.result.isDone())) {
       stopping = simulation.nanoTime() >= endNanos;
       simulation.runFor(Duration.ofMillis(10));
       for (LogWriter writer : writers) {
         if (!writer.result.isDone()
-            && simulation.nanoTime() - writer.dueNanos > MAX_STALL.toNanos()) {
+            && simulation.nanoTime() - writer.dueNanos > maxStall.toNanos()) {
           throw new AssertionError(
               "%s has stalled since %s"
                   .formatted(writer.client, Duration.ofNanos(writer.dueNanos)));
@@ -118,15 +186,17 @@ class PartialPartitionScenarioTest {
   }
 
   private final class LogWriter {
+    final int index = writers.size();
     final ClientHost client;
-    final byte[] content = new byte[RECORD_BYTES * RECORDS_PER_FILE];
+    final byte[] content;
     final List<Long> closedLengths = new ArrayList<>();
     final CompletableFuture<Void> result;
 
     /** The time at which the oldest unflushed record was, or will be, due. */
     long dueNanos = simulation.nanoTime();
 
-    LogWriter(ClientHost client) {
+    LogWriter(ClientHost client, int recordsPerFile) {
+      content = new byte[RECORD_BYTES * recordsPerFile];
       this.client = client;
       simulation.getRandom().nextBytes(content);
       result = writeFiles();
@@ -134,6 +204,13 @@ class PartialPartitionScenarioTest {
 
     String getPath(int fileIndex) {
       return "/" + client + "/" + fileIndex;
+    }
+
+    /** Must run before the first block is full. */
+    List<StorageHost> locateChain() {
+      LocatedBlock block =
+          simulation.await(cluster.getDefaultClient().locateBlocks(getPath(0))).get(0);
+      return block.getReplicasList().stream().map(cluster::getStorageHost).toList();
     }
 
     void verifyFiles() {

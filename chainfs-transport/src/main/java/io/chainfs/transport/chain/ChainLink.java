@@ -58,6 +58,9 @@ public final class ChainLink implements ConnectionHandler {
   private long idleStartNanos;
   private boolean reportedSilent;
 
+  /** The sum of the lengths and limits in the last frame that acked only ended streams. */
+  private long endedOffsetSum;
+
   ChainLink(
       Network network,
       ReplicaLocation peer,
@@ -194,7 +197,9 @@ public final class ChainLink implements ConnectionHandler {
   @Override
   public void onFrame(ByteBuf frame) throws IOException {
     byte frameType = frame.getByte(frame.readerIndex());
-    liveness.recordFrame();
+    if (frameType != FrameType.ACK) {
+      liveness.recordFrame();
+    }
     switch (frameType) {
       case FrameType.ACK -> handleAcks(frame);
       case FrameType.STREAM_ERROR ->
@@ -217,6 +222,9 @@ public final class ChainLink implements ConnectionHandler {
 
   private void handleAcks(ByteBuf frame) throws ChainFsException {
     int entryCount = AckFrames.verifyFrame(frame);
+    if (provesLiveness(frame, entryCount)) {
+      liveness.recordFrame();
+    }
     for (int entryNumber = 0; entryNumber < entryCount; entryNumber++) {
       int index = AckFrames.getEntryIndex(frame, entryNumber);
       StreamListener listener = streams.get(AckFrames.getStamp(frame, index));
@@ -228,6 +236,24 @@ public final class ChainLink implements ConnectionHandler {
             AckFrames.getTimings(frame, index));
       }
     }
+  }
+
+  /**
+   * A one-way cut may have lost the end of a stream, whose member then repeats its status. Behind a
+   * slow link, the acks of such a stream advance. An empty frame is a keepalive.
+   */
+  private boolean provesLiveness(ByteBuf frame, int entryCount) {
+    long offsetSum = 0;
+    for (int entryNumber = 0; entryNumber < entryCount; entryNumber++) {
+      int index = AckFrames.getEntryIndex(frame, entryNumber);
+      if (streams.containsKey(AckFrames.getStamp(frame, index))) {
+        return true;
+      }
+      offsetSum += AckFrames.getAckedLength(frame, index) + AckFrames.getSendLimit(frame, index);
+    }
+    boolean advanced = offsetSum != endedOffsetSum;
+    endedOffsetSum = offsetSum;
+    return advanced || entryCount == 0;
   }
 
   private void handleError(StreamError error) throws IOException {

@@ -2,10 +2,12 @@ package io.chainfs.transport.chain;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.chainfs.protocol.AckFrames;
 import io.chainfs.protocol.ChainFsException;
 import io.chainfs.protocol.FrameType;
 import io.chainfs.protocol.message.OpenStream;
 import io.chainfs.protocol.message.ReplicaLocation;
+import io.chainfs.transport.Connection;
 import io.chainfs.transport.ConnectionHandler;
 import io.chainfs.transport.simulation.SimulatedProcess;
 import io.chainfs.transport.simulation.Simulation;
@@ -23,6 +25,7 @@ class ChainLinkTest {
   private final SimulatedProcess writer = simulation.startProcess("writer");
   private final List<Boolean> silenceChanges = new ArrayList<>();
   private final ChainLink link;
+  private Connection headConnection;
   private boolean awaitingAck = true;
   private int pingCount;
 
@@ -33,6 +36,7 @@ class ChainLinkTest {
             new ConnectionHandler() {
               @Override
               public void onFrame(ByteBuf frame) {
+                headConnection = connection;
                 if (frame.readByte() == FrameType.PING) {
                   pingCount++;
                   connection.appendFrame(1).writeByte(FrameType.PONG);
@@ -103,6 +107,21 @@ class ChainLinkTest {
     simulation.runFor(Duration.ofSeconds(1));
 
     assertThat(silenceChanges).isEmpty();
+  }
+
+  @Test
+  void acksOfAnEndedStreamDoNotHideAOneWayCut() {
+    long endedStamp = 1;
+    simulation.getNetwork().block("writer", "head");
+    for (int index = 0; index < 10; index++) {
+      simulation.runFor(Duration.ofMillis(100));
+      ByteBuf frame = headConnection.appendFrame(AckFrames.getFrameBytes(1));
+      int startIndex = AckFrames.startFrame(frame);
+      AckFrames.writeEntry(frame, endedStamp, 0, 0, 0, 0);
+      AckFrames.finishFrame(frame, startIndex);
+    }
+
+    assertThat(silenceChanges).containsExactly(true);
   }
 
   @Test

@@ -64,7 +64,7 @@ public final class HealthMonitor {
     this.runtime = runtime;
     this.registry = registry;
     this.graph = graph;
-    probes = new ProbeAssignments(runtime, registry);
+    probes = new ProbeAssignments(runtime, registry, graph);
     floorMicros = settings.get(LeaderSettings.SLOW_NODE_FLOOR).toNanos() / 1e3;
     maxExcludedPercent = settings.get(LeaderSettings.SLOW_NODE_MAX_PERCENT);
     runtime.schedulePeriodic(

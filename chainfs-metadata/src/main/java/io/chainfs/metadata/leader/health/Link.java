@@ -13,6 +13,9 @@ final class Link {
   long successMillis = Long.MIN_VALUE;
   long failureMillis = Long.MIN_VALUE;
 
+  /** The first report of the current or last failure. */
+  long failureStartMillis;
+
   boolean slow;
 
   private final long[] recentDelayMicros = new long[3];

@@ -13,24 +13,29 @@ import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.Set;
 import java.util.function.BiPredicate;
+import java.util.stream.Stream;
 
 /**
  * Tells which storage nodes can reach each other. Links are presumed to work until one fails
- * between two healthy nodes. Then all nodes probe peers, and the links that answer divide them into
+ * between two running nodes. Then all nodes probe peers, and the links that answer divide them into
  * connected components, so that no writer has to try the pairs of a partition one by one.
  */
 public final class LinkGraph {
   /** A link about which nothing is reported for this long is presumed to work again. */
   private static final long RETENTION_MILLIS = 10_000;
 
+  private static final long LASTING_FAILURE_MILLIS = 2000;
+
   private final LeaderRuntime runtime;
   private final NodeRegistry registry;
   private final LivenessMonitor liveness;
   private final Set<Link> links = new LinkedHashSet<>();
   private final Map<Node, Set<Node>> components = new HashMap<>();
+  private List<Set<Node>> sides = List.of();
   private boolean partitioned;
   private long partitionStartMillis;
 
@@ -77,14 +82,37 @@ public final class LinkGraph {
   public void recordFailure(Node node, Node peer) {
     Link link = getOrAddLink(node, peer);
     if (!link.hasFailed()) {
+      link.failureStartMillis = runtime.getTimeMillis();
       runtime.countEvent(LeaderEvent.LINK_FAILED);
       liveness.suspectNode(peer);
     }
     link.failureMillis = runtime.getTimeMillis();
   }
 
-  boolean isPartitioned() {
+  public boolean isPartitioned() {
     return partitioned;
+  }
+
+  /** Returns the sides of a partition that can hold a chain. */
+  public List<Set<Node>> listSides() {
+    return sides;
+  }
+
+  /** Until then, a side may lack nodes whose probes have not been reported. */
+  public boolean areSidesComplete() {
+    return partitioned && partitionStartMillis <= registry.getCurrentSampleStartMillis();
+  }
+
+  /** Returns whether a partition has put the nodes on different sides. */
+  public boolean areSeparated(Node node, Node peer) {
+    return partitioned && !components.getOrDefault(node, Set.of()).contains(peer);
+  }
+
+  /** Returns a serving peer on another side, whose link to {@code node} has failed. */
+  Optional<Node> findSeparatedPeer(Node node) {
+    return node.links.keySet().stream()
+        .filter(peer -> hasFailed(node, peer) && peer.isServing() && areSeparated(node, peer))
+        .findFirst();
   }
 
   /** Applies the node's latest heartbeat, and returns the links that have a new round trip. */
@@ -112,6 +140,11 @@ public final class LinkGraph {
     return partitioned && sharesSide(node, peer) && isUsable(node, peer);
   }
 
+  /** Unlike {@link #isConnected}, accepts a slow link, and needs no partition. */
+  public boolean isPresumedWorking(Node node, Node peer) {
+    return !hasFailed(node, peer) && sharesSide(node, peer);
+  }
+
   /** Returns false if a partition separates the nodes, or leaves them too few peers for a chain. */
   public boolean sharesSide(Node node, Node peer) {
     Set<Node> component = components.getOrDefault(node, Set.of());
@@ -132,15 +165,33 @@ public final class LinkGraph {
     if (!partitioned) {
       partitionStartMillis = nowMillis - JobRuntime.TICK_INTERVAL.toMillis();
     }
-    partitioned =
-        links.stream()
-            .anyMatch(
-                link -> link.hasFailed() && link.first.isHealthy() && link.second.isHealthy());
+    partitioned = links.stream().anyMatch(LinkGraph::showsPartition);
     components.clear();
+    List<Set<Node>> newSides = new ArrayList<>();
     if (partitioned) {
       long startMillis = Math.max(partitionStartMillis, registry.getCurrentSampleStartMillis());
-      registry.getNodes().forEach(node -> addComponent(node, startMillis));
+      for (Node node : registry.getNodes()) {
+        Set<Node> component = addComponent(node, startMillis);
+        if (component.size() >= Limits.REPLICA_COUNT) {
+          newSides.add(component);
+        }
+      }
     }
+    sides = newSides;
+  }
+
+  /** A node that hangs or stops explains its failed links, and a slow one explains brief ones. */
+  private static boolean showsPartition(Link link) {
+    boolean lasting = link.failureMillis - link.failureStartMillis >= LASTING_FAILURE_MILLIS;
+    return link.hasFailed()
+        && Stream.of(link.first, link.second)
+            .allMatch(
+                node ->
+                    node.isServing()
+                        && !node.isProbing()
+                        && (lasting || !node.isSlow())
+                        && !node.hasHungDisk()
+                        && !node.isDraining());
   }
 
   private void removeLinksBefore(long startMillis) {
@@ -156,9 +207,9 @@ public final class LinkGraph {
 
   /**
    * Collects the nodes that {@code origin} reaches over links that worked since {@code
-   * startMillis}.
+   * startMillis}. Returns none if {@code origin} has its component already.
    */
-  private void addComponent(Node origin, long startMillis) {
+  private Set<Node> addComponent(Node origin, long startMillis) {
     Set<Node> component = new HashSet<>();
     Queue<Node> queue = new ArrayDeque<>(List.of(origin));
     for (Node node = queue.poll(); node != null; node = queue.poll()) {
@@ -172,5 +223,6 @@ public final class LinkGraph {
             });
       }
     }
+    return component;
   }
 }

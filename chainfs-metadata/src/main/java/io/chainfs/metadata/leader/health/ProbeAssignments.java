@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 
 /** Tells nodes to measure their disk and links where traffic alone gives too few samples. */
 final class ProbeAssignments {
@@ -22,9 +23,11 @@ final class ProbeAssignments {
 
   private final LeaderRuntime runtime;
   private final NodeRegistry registry;
+  private final LinkGraph graph;
   private final Map<Long, Assignment> assignments = new HashMap<>();
 
-  ProbeAssignments(LeaderRuntime runtime, NodeRegistry registry) {
+  ProbeAssignments(LeaderRuntime runtime, NodeRegistry registry, LinkGraph graph) {
+    this.graph = graph;
     this.runtime = runtime;
     this.registry = registry;
   }
@@ -66,7 +69,9 @@ final class ProbeAssignments {
       }
     }
     response.setRunProbes(true);
-    for (Node peer : peers) {
+    // A node stops probing a failed link after a minute, and the partition would be forgotten.
+    for (Node peer :
+        Stream.concat(peers.stream(), graph.findSeparatedPeer(node).stream()).toList()) {
       response.addProbePeers(
           runtime
               .getHostCache()

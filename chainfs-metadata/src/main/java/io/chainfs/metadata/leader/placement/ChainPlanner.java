@@ -27,6 +27,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -83,12 +84,15 @@ public final class ChainPlanner {
       @Nullable Node standby)
       throws ChainFsException {
     AllocatePipelineRequest request = clearOutageSuspects(block, writerRequest);
+    List<Long> silentIds = request.getEarly().getStorageIdsList();
     List<Node> suspects =
         request.getSuspectStorageIdsList().stream()
             .skip(Math.max(0, request.getSuspectStorageIdsCount() - MAX_SUSPECT_COUNT))
             .map(registry::findNode)
             .filter(Objects::nonNull)
-            .filter(node -> request.hasEarly() || !isBehindFailedLink(node, request))
+            .filter(
+                node ->
+                    silentIds.contains(node.getStorageId()) || !isBehindFailedLink(node, request))
             .toList();
     if (!request.getCause().isEmpty()) {
       suspects.forEach(liveness::suspectNode);
@@ -108,8 +112,8 @@ public final class ChainPlanner {
       List<Node> chain =
           chains.chooseChain(
               constraints,
-              new Preference(listSpares(block, request, constraints), request.getBulk(), standby));
-      List<Long> silentIds = request.getEarly().getStorageIdsList();
+              new Preference(listSpares(block, request, constraints), request.getBulk(), standby),
+              avoidedHeadIds);
       if (chain.stream().anyMatch(node -> silentIds.contains(node.getStorageId()))) {
         runtime.countEvent(LeaderEvent.SUSPICION_DECLINED);
         return List.of();
@@ -119,11 +123,16 @@ public final class ChainPlanner {
           .allMatch(request.getTriedStorageIdsList()::contains)) {
         return List.of();
       }
+      List<Node> orderedChain = orderChain(chain, avoidedHeadIds);
+      if (request.getPlanned()
+          && (holders.containsAll(chain) || !isConnected(orderedChain, avoidedHeadIds))) {
+        return List.of();
+      }
       // Most first blocks stay nearly empty, so recordSeal charges those.
       if (block == null && request.getBlockIndex() > 0) {
         chain.forEach(node -> node.recordBytes(blockSize));
       }
-      return recordPlacements(orderChain(chain, avoidedHeadIds), holders);
+      return recordPlacements(orderedChain, holders);
     } catch (ChainFsException e) {
       runtime.countEvent(LeaderEvent.PLACEMENT_REFUSED);
       throw e;
@@ -168,7 +177,8 @@ public final class ChainPlanner {
             node ->
                 node.hasSentHeartbeat()
                     && node.isWritable(blockSize + getReservedBytes(node))
-                    && allowsStandby(members, node)),
+                    && allowsStandby(members, node)
+                    && members.stream().anyMatch(member -> graph.sharesSide(node, member))),
         idle);
   }
 
@@ -229,15 +239,29 @@ public final class ChainPlanner {
                     && !NodeSelector.sharesHost(members, node));
   }
 
-  /** A writer can only guess which end of a silent link has failed. In a partition, neither has. */
+  /** A writer can only guess which end of a silent link has failed. Between sides, neither has. */
   private boolean isBehindFailedLink(Node suspect, AllocatePipelineRequest request) {
-    long storageId = suspect.getStorageId();
-    return graph.isConnected(suspect, suspect)
-        && request.getSuspectLinksList().stream()
-            .anyMatch(
-                link ->
-                    link.getUpstreamStorageId() == storageId
-                        || link.getDownstreamStorageId() == storageId);
+    boolean separated = false;
+    for (SuspectLink link : request.getSuspectLinksList()) {
+      Node upstream = registry.findNode(link.getUpstreamStorageId());
+      Node downstream = registry.findNode(link.getDownstreamStorageId());
+      if (link.getUpstreamStorageId() == 0 && suspect.equals(downstream)) {
+        return false;
+      }
+      separated |=
+          upstream != null
+              && downstream != null
+              && (suspect.equals(upstream) || suspect.equals(downstream))
+              && graph.areSeparated(upstream, downstream);
+    }
+    return separated && !graph.isCutOff(suspect);
+  }
+
+  /** Returns whether no link of the chain, including the writer's, is known to have failed. */
+  private boolean isConnected(List<Node> chain, Set<Long> avoidedHeadIds) {
+    return !avoidedHeadIds.contains(chain.get(0).getStorageId())
+        && IntStream.range(1, chain.size())
+            .allMatch(index -> graph.isPresumedWorking(chain.get(index - 1), chain.get(index)));
   }
 
   /** Returns the storage IDs of the nodes that the writer itself cannot reach. */
@@ -297,6 +321,10 @@ public final class ChainPlanner {
             .map(registry::getNode)
             .toList();
     long requiredLength = Math.max(ackedLength, block.getLength());
+    if (requiredLength == 0 && graph.isPartitioned()) {
+      // A block without bytes may move to any side.
+      return List.of();
+    }
     // The new members copy from a holder without a call from the leader.
     if (requiredLength > 0
         && holders.stream().noneMatch(node -> node.isServing() || node.isRunningButUnreachable())) {

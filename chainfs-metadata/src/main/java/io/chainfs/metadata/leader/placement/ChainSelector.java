@@ -9,8 +9,13 @@ import io.chainfs.metadata.leader.runtime.LeaderSettings;
 import io.chainfs.protocol.ChainFsException;
 import io.chainfs.protocol.Limits;
 import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.function.BiPredicate;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -45,34 +50,91 @@ final class ChainSelector {
     randomPlacement = settings.get(LeaderSettings.PLACEMENT_POLICY).equals("random");
   }
 
-  /** Keeps as many survivors as a chain can have whose members all reach each other. */
-  List<Node> chooseChain(Constraints constraints, Preference preference) throws ChainFsException {
+  /**
+   * In a partition, any chain within one side precedes one that may cross it.
+   *
+   * @param avoidedHeadIds the storage IDs of the nodes that the writer has failed to reach
+   */
+  List<Node> chooseChain(Constraints constraints, Preference preference, Set<Long> avoidedHeadIds)
+      throws ChainFsException {
+    for (List<Set<Node>> sides : rankSides(avoidedHeadIds)) {
+      List<Node> chain =
+          findLinkedChain(restrictToSides(constraints, sides), preference, graph::isConnected);
+      if (chain.isEmpty() && graph.areSidesComplete()) {
+        chain = findFallbackChain(constraints, sides);
+      }
+      if (!chain.isEmpty()) {
+        return chain;
+      }
+    }
+    List<Node> chain = findLinkedChain(constraints, preference, LinkGraph::isUsable);
+    return chain.isEmpty() ? fallback.chooseChain(constraints, /* forWriter= */ true) : chain;
+  }
+
+  /**
+   * Groups the sides by the writer's failed links to them, fewest first, so that it need not try
+   * the nodes of an unreachable side one by one. Omits a side that has no possible head.
+   */
+  private Collection<List<Set<Node>>> rankSides(Set<Long> avoidedHeadIds) {
+    SortedMap<Long, List<Set<Node>>> sidesByFailureCount = new TreeMap<>();
+    for (Set<Node> side : graph.listSides()) {
+      long failureCount =
+          side.stream().filter(node -> avoidedHeadIds.contains(node.getStorageId())).count();
+      if (failureCount < side.size()) {
+        sidesByFailureCount.computeIfAbsent(failureCount, unused -> new ArrayList<>()).add(side);
+      }
+    }
+    return sidesByFailureCount.values();
+  }
+
+  private Constraints restrictToSides(Constraints constraints, List<Set<Node>> sides) {
+    return constraints.excludeNodes(
+        registry.getNodes().stream()
+            .filter(node -> sides.stream().noneMatch(side -> side.contains(node)))
+            .toList());
+  }
+
+  /** Returns no node unless one of the sides has a holder to copy from, and enough hosts. */
+  private List<Node> findFallbackChain(Constraints constraints, List<Set<Node>> sides) {
+    List<Node> holders = constraints.holders();
+    for (Set<Node> side : sides) {
+      if (holders.isEmpty() || !Collections.disjoint(side, holders)) {
+        List<Node> chain =
+            fallback.findChain(restrictToSides(constraints, List.of(side)), /* forWriter= */ true);
+        if (!chain.isEmpty()) {
+          return chain;
+        }
+      }
+    }
+    return List.of();
+  }
+
+  /**
+   * Keeps as many survivors as a chain can have whose members all reach each other. Returns no node
+   * if there is no such chain.
+   */
+  private List<Node> findLinkedChain(
+      Constraints constraints, Preference preference, BiPredicate<Node, Node> linkTest) {
     List<Node> holders = constraints.holders();
     List<Node> promotion = choosePromotion(constraints, preference.standby());
     if (promotion.size() == Limits.REPLICA_COUNT) {
       return promotion;
     }
-    for (BiPredicate<Node, Node> linkTest : graph.listLinkTests()) {
-      if (holders.isEmpty()) {
-        List<Node> chain = chooseBestProposal(constraints, linkTest, preference.bulk());
-        if (!chain.isEmpty()) {
-          return chain;
-        }
-        continue;
-      }
-      Predicate<Node> reachesHolder =
-          node -> holders.stream().anyMatch(holder -> linkTest.test(holder, node));
-      for (List<Node> chain : listSubsets(constraints.listSurvivors(), linkTest)) {
-        if (addReplacements(
-            chain,
-            constraints,
-            reachesHolder.and(node -> reachesAll(node, chain, linkTest)),
-            preference)) {
-          return chain;
-        }
+    if (holders.isEmpty()) {
+      return chooseBestProposal(constraints, linkTest, preference.bulk());
+    }
+    Predicate<Node> reachesHolder =
+        node -> holders.stream().anyMatch(holder -> linkTest.test(holder, node));
+    for (List<Node> chain : listSubsets(constraints.listSurvivors(), linkTest)) {
+      if (addReplacements(
+          chain,
+          constraints,
+          reachesHolder.and(node -> reachesAll(node, chain, linkTest)),
+          preference)) {
+        return chain;
       }
     }
-    return fallback.chooseChain(constraints, /* forWriter= */ true);
+    return List.of();
   }
 
   /**
@@ -87,9 +149,9 @@ final class ChainSelector {
       return List.of();
     }
     replacements.addStandby(chain, standby, constraints::isPreferred);
-    BiPredicate<Node, Node> linkTest =
-        (node, peer) -> !LinkGraph.hasFailed(node, peer) && graph.sharesSide(node, peer);
-    return chain.stream().allMatch(node -> reachesAll(node, chain, linkTest)) ? chain : List.of();
+    return chain.stream().allMatch(node -> reachesAll(node, chain, graph::isPresumedWorking))
+        ? chain
+        : List.of();
   }
 
   /**

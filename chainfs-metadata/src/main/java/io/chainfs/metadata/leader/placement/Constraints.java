@@ -2,7 +2,10 @@ package io.chainfs.metadata.leader.placement;
 
 import io.chainfs.metadata.leader.health.Node;
 import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Predicate;
 
 /**
@@ -14,7 +17,16 @@ import java.util.function.Predicate;
  * @param spaceTest whether a node has space for a new replica
  */
 public record Constraints(
-    List<Node> holders, List<Node> excludedNodes, List<Node> suspects, Predicate<Node> spaceTest) {
+    List<Node> holders,
+    Collection<Node> excludedNodes,
+    List<Node> suspects,
+    Predicate<Node> spaceTest) {
+  Constraints excludeNodes(List<Node> nodes) {
+    Set<Node> union = new HashSet<>(excludedNodes);
+    union.addAll(nodes);
+    return new Constraints(holders, union, suspects, spaceTest);
+  }
+
   boolean isCandidate(Node node) {
     return node.isServing() && !excludedNodes.contains(node);
   }

@@ -8,7 +8,6 @@ import io.chainfs.metadata.leader.runtime.LeaderRuntime;
 import io.chainfs.protocol.ChainFsException;
 import io.chainfs.protocol.Limits;
 import io.chainfs.protocol.message.ErrorCode;
-import java.util.ArrayList;
 import java.util.List;
 
 /** Forms a chain when too few nodes are healthy, or explains why there is none. */
@@ -35,6 +34,15 @@ final class FallbackSelector {
    * stream needs no such call. A recovery gets them if its calls are relayed.
    */
   List<Node> chooseChain(Constraints requested, boolean forWriter) throws ChainFsException {
+    List<Node> chain = findChain(requested, forWriter);
+    if (chain.isEmpty()) {
+      throw createShortageError(excludeStoppableNodes(requested));
+    }
+    return chain;
+  }
+
+  /** Like {@link #chooseChain}, but returns no node instead of failing. */
+  List<Node> findChain(Constraints requested, boolean forWriter) {
     Constraints constraints = excludeStoppableNodes(requested);
     List<Node> chain = constraints.listSurvivors();
     replacements.extendChain(
@@ -51,7 +59,7 @@ final class FallbackSelector {
         .filter(node -> forWriter || registry.needsRelay(node))
         .forEach(node -> NodeSelector.addMember(chain, node));
     if (chain.size() < Limits.REPLICA_COUNT) {
-      throw createShortageError(constraints);
+      return List.of();
     }
     // Another order may avoid a broken link that nobody has reported.
     runtime.shuffle(chain);
@@ -66,12 +74,10 @@ final class FallbackSelector {
             && registry.getNodes().stream()
                 .filter(node -> constraints.isUsable(node) && !registry.isVacated(node))
                 .allMatch(Node::isInMaintenance);
-    List<Node> excludedNodes = new ArrayList<>(constraints.excludedNodes());
-    registry.getNodes().stream()
-        .filter(node -> registry.isVacated(node) || (onlyMaintenance && node.isInMaintenance()))
-        .forEach(excludedNodes::add);
-    return new Constraints(
-        constraints.holders(), excludedNodes, constraints.suspects(), constraints.spaceTest());
+    return constraints.excludeNodes(
+        registry.getNodes().stream()
+            .filter(node -> registry.isVacated(node) || (onlyMaintenance && node.isInMaintenance()))
+            .toList());
   }
 
   private ChainFsException createShortageError(Constraints constraints) {
