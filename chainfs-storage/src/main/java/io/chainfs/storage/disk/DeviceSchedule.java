@@ -40,7 +40,7 @@ public final class DeviceSchedule {
   /** Background work never stops. */
   private static final double MIN_SHARE = 0.03;
 
-  private static final double INITIAL_SHARE = 0.25;
+  public static final double INITIAL_SHARE = 0.25;
 
   /** A share of 1 keeps one task running on the device. */
   private static final double MAX_SHARE = 4;

@@ -134,6 +134,25 @@ class FairQueueTest {
   }
 
   @Test
+  void unusedShareReturnsToItsInitialValue() {
+    schedule.scaleShare(0.1, loop.nanoTime() + 1, 1);
+    assertThat(schedule.getShare()).isLessThan(0.05);
+    runLog(Duration.ofSeconds(5), () -> 500);
+
+    assertThat(schedule.getShare()).isBetween(0.25, 0.28);
+  }
+
+  /** Every sixth adjustment meets a stall of the machine, whatever the background work does. */
+  @Test
+  void stallsWithAnotherCauseDoNotEmptyTheShare() {
+    IntSupplier logWriteMicros = () -> loop.nanoTime() / 1_000_000 % 300 == 100 ? 20_000 : 500;
+    keepBacklogged(WorkClass.BULK);
+    runLog(Duration.ofSeconds(15), logWriteMicros);
+
+    assertThat(measureBusyFraction(WorkClass.BULK, logWriteMicros)).isGreaterThan(0.5);
+  }
+
+  @Test
   void cachedReadsTakeAsMuchAsKeepsTheLogAtItsTarget() {
     IntSupplier logWriteMicros = () -> 1000 + 380 * runningCount;
     keepBacklogged(WorkClass.CACHED_READ);
@@ -187,7 +206,7 @@ class FairQueueTest {
     assertThat(measureBusyFraction(WorkClass.BULK, logWriteMicros)).isGreaterThan(0.9);
   }
 
-  /** The geometric mean reaches 1.3 times the baseline when the work takes 38% of the time. */
+  /** The geometric mean reaches 1.4 times the baseline when the work takes 49% of the time. */
   @Test
   void delayOutsideTheDeviceLimitsTheShareForAsLongAsItLasts() {
     flushMicros = () -> runningCount > 0 ? 12_000 : 6000;
@@ -195,7 +214,7 @@ class FairQueueTest {
     keepBacklogged(WorkClass.REPAIR);
     runLog(Duration.ofSeconds(60), () -> 500);
 
-    assertThat(measureBusyFraction(WorkClass.REPAIR, () -> 500)).isBetween(0.3, 0.45);
+    assertThat(measureBusyFraction(WorkClass.REPAIR, () -> 500)).isBetween(0.4, 0.55);
   }
 
   @Test
