@@ -40,3 +40,21 @@ The model has four nodes, so it checks a successor beside every step of a change
 | After a failure, each copy ran at 12 MiB/s, however idle its nodes were. | Up to 32 MiB/s, shared per target and per source (`CopyRates`). |
 | A freeze waited as if an unready standby had no byte. | `ChangeCost` counts only the missing bytes. |
 | A member that is decommissioned, or stays in maintenance for over 30 s, leaves no usable standby behind. | **Open.** The move could wait for a successor too. |
+
+## Measurements
+
+[NoisyClusterLoad](programs/NoisyClusterLoad.java): 24 simulated nodes, 48 logs and 120 s, in which a tenth of the nodes is slow at any time. Copies of up to 128 MiB are emulated towards the leader. Seeds 1 and 2.
+The changes were measured together. The first row has no failure, so it shows mostly the successor, and the second mostly the copy rates and the successor.
+
+| Logs without a ready standby, percent | 3e688dd7 | With the changes |
+|---|---|---|
+| No faults (`SEED 120 0 10 0`), sampled each second | 1.48, 4.83 | 0.05, 0.02 |
+| With pauses and a freeze every 12 s (`-Dshape=1.5 SEED 120 3 10 12`), sampled before each freeze | 3.33, 5.83 | 0.21, 0.00 |
+
+The number of copies hardly changed: 14 and 55 against 15 and 49 in the first row. These runs had the simulator's small journals, which stalled slow nodes for up to 765 ms during copies. The program now sets larger ones, with which that stall did not occur.
+
+On 24 virtual machines, in one run of a4c6e352 with 120 logs and blocks filled up to 8 MiB, no log lacked a ready standby before any of five faults that came 12 s apart. They cost 231 to 270 ms, where the median second's slowest record took 133.
+**Five faults cannot show a rate of 5%, and full blocks were not run there.**
+
+In one run of the light shape on a 32-core host, all standbys were ready about 15 s after the prefill, and the kill cost 62 ms. That build also had the floors of device time, which probably give most of that gain.
+The freeze cost 161 ms, because two logs had no ready standby: 23 standbys had been replaced at once, about 10 s after the kill. **The cause was not found.** The host's disk was nearly full, so nodes may have reached their reserve.
