@@ -30,6 +30,14 @@ final class ElectionRunner implements AutoCloseable {
   /** Lets the members of the newest configuration stand for election first. */
   private static final int OUTSIDER_DELAY_ELECTION_TIMEOUTS = 4;
 
+  /**
+   * A member requests votes only after syncing its own, and all members that start in that time
+   * vote for themselves. After a failed vote, a member therefore waits this many such times for
+   * each voter with a lower ID. Random timeouts alone separate no candidates whose syncs take
+   * longer.
+   */
+  private static final int BACKOFF_SYNC_TIMES = 3;
+
   private final RaftNode node;
   private final RaftServer.Division division;
   private final ElectionControl control;
@@ -42,6 +50,10 @@ final class ElectionRunner implements AutoCloseable {
 
   /** A vote whose term a transfer has raised. Guarded by the server's lock. */
   private @Nullable ElectionRound transferredVote;
+
+  // Confined to the election thread.
+  private long requestNanos;
+  private long nextPreVoteNanos = System.nanoTime();
 
   /** The server must not have been started. */
   ElectionRunner(
@@ -129,6 +141,7 @@ final class ElectionRunner implements AutoCloseable {
       return;
     }
     if (round.isPreVote()) {
+      long startNanos = System.nanoTime();
       synchronized (division) {
         if (!round.isActive() || node.getRequestHandler().isAppending()) {
           return;
@@ -136,10 +149,21 @@ final class ElectionRunner implements AutoCloseable {
         round = ElectionRound.startVote(division);
       }
       if (!collectVotes(round)) {
+        long syncNanos = requestNanos - startNanos;
+        nextPreVoteNanos =
+            System.nanoTime() + countLowerVoters(round) * BACKOFF_SYNC_TIMES * syncNanos;
         return;
       }
     }
     round.becomeLeader();
+  }
+
+  private static long countLowerVoters(ElectionRound round) {
+    String ownId = round.getCandidateId().toString();
+    return round.createRequests().stream()
+        .map(request -> request.getServerRequest().getReplyId().toStringUtf8())
+        .filter(voterId -> voterId.compareTo(ownId) < 0)
+        .count();
   }
 
   private @Nullable ElectionRound startFirstRound() throws IOException {
@@ -155,6 +179,7 @@ final class ElectionRunner implements AutoCloseable {
               && division.getInfo().isCandidate()
               && !node.getRequestHandler().isAppending()
               && isEligible()
+              && System.nanoTime() - nextPreVoteNanos >= 0
           ? ElectionRound.startPreVote(division)
           : null;
     }
@@ -178,6 +203,7 @@ final class ElectionRunner implements AutoCloseable {
       if (!round.isPreVote()) {
         node.recordAcknowledgment(round.getTerm(), 0);
       }
+      requestNanos = System.nanoTime();
       count.sendRequests(wakeups::release);
       long deadlineNanos = System.nanoTime() + control.getRandomElectionTimeoutNanos();
       VoteCount.Outcome outcome = count.countVotes(false);

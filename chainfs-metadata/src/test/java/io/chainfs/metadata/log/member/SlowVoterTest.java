@@ -37,6 +37,28 @@ class SlowVoterTest extends GroupTestBase {
     group.assertLeaderHasAcknowledgedValues();
   }
 
+  /** Each member's timer expires while the others sync their votes for themselves. */
+  @Test
+  void threeSlowMembersDoNotSplitEveryVote() throws IOException {
+    List<TestMember> members = group.start(3);
+    group.commitValues(1);
+    group.awaitConvergence();
+    for (TestMember member : members) {
+      member.setBlockedPeers(group.getOthers(member));
+    }
+    awaitCondition().until(() -> members.stream().noneMatch(TestMember::isRaftLeader));
+
+    members.forEach(member -> member.setSyncDelay(SYNC_DELAY));
+    for (TestMember member : members) {
+      member.setBlockedPeers(List.of());
+    }
+
+    awaitCondition().until(() -> members.stream().anyMatch(TestMember::isRaftLeader));
+    members.forEach(member -> member.setSyncDelay(Duration.ZERO));
+    group.commitValues(1);
+    group.assertLeaderHasAcknowledgedValues();
+  }
+
   @Test
   void slowMemberWithTheLongestLogIsElected() throws IOException {
     List<TestMember> members = group.start(3);
