@@ -207,6 +207,7 @@ public final class ChainLink implements ConnectionHandler {
       case FrameType.PONG -> liveness.recordPong();
       default -> throw new IOException("unexpected frameType=" + frameType + " on a chain link");
     }
+    liveness.finishFrame(frameType == FrameType.PONG);
   }
 
   @Override
@@ -275,7 +276,12 @@ public final class ChainLink implements ConnectionHandler {
   private final class WatchedLink implements LinkLiveness.Link {
     @Override
     public boolean isAwaitingAck() {
-      return streams.values().stream().anyMatch(StreamListener::isAwaitingAck);
+      for (StreamListener listener : streams.values()) {
+        if (listener.isAwaitingAck()) {
+          return true;
+        }
+      }
+      return false;
     }
 
     @Override

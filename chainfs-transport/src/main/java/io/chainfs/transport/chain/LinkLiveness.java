@@ -12,6 +12,14 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A link with a short round trip and prompt acks is <em>fast</em>, and has a shorter timeout.
  * Each needless ping or silence uses a budget, without which the link is not fast.
+ *
+ * <p>A link that was idle before a send is <em>sparse</em> until it is idle again or has sent
+ * several frames. Its first tick comes after the timeout, and its answer cancels that tick, because
+ * ticks would otherwise cause most wake-ups of its loop.
+ *
+ * <p>While only pongs arrive, the streams wait for another member, and the pings back off. A silent
+ * link ticks rarely. One stalled node would otherwise load all its neighbors, and so stall more
+ * nodes. See journal/large-cluster-wake-ups.md.
  */
 final class LinkLiveness {
   /** The connection that is watched. */
@@ -36,6 +44,13 @@ final class LinkLiveness {
   private static final long FAST_TICK_NANOS = Duration.ofMillis(2).toNanos();
   private static final long FAST_TIMEOUT_NANOS = 2 * FAST_TICK_NANOS;
   private static final long MAX_FAST_ROUND_TRIP_NANOS = FAST_TICK_NANOS / 2;
+
+  private static final long MIN_SPARSE_IDLE_NANOS = MAX_TICK_NANOS;
+  private static final int MAX_SPARSE_SEND_COUNT = 8;
+
+  private static final int PONGS_BEFORE_BACKOFF = 3;
+  private static final long MAX_BACKOFF_NANOS = Duration.ofMillis(500).toNanos();
+  private static final long SILENT_TICK_NANOS = Duration.ofMillis(250).toNanos();
 
   // The budget refills in real time.
   private static final long BUDGET_NANOS = Duration.ofSeconds(1).toNanos();
@@ -69,6 +84,16 @@ final class LinkLiveness {
   /** On a fast link, the part of {@link #idleTickNanos} in which a stream has waited. */
   private long waitTickNanos;
 
+  /** The further sends after which the link is no longer sparse, or 0 if it is not. */
+  private int sparseSendCount;
+
+  private long idleStartNanos;
+
+  /** The pongs since the last other frame, or since the start of the ticks. */
+  private int consecutivePongCount;
+
+  private boolean backingOff;
+
   private boolean shortRoundTrip;
   private long refillEndNanos;
 
@@ -88,15 +113,29 @@ final class LinkLiveness {
 
   /** Called after sending a frame that may need an answer. */
   void startWatching() {
-    if (!ticking && !stopped) {
-      ticking = true;
+    if (ticking || stopped) {
+      sparseSendCount = Math.max(0, sparseSendCount - 1);
+      return;
+    }
+    ticking = true;
+    consecutivePongCount = 0;
+    cancelTimer();
+    long nowNanos = loop.nanoTime();
+    if (calibrated && nowNanos - idleStartNanos >= MIN_SPARSE_IDLE_NANOS) {
+      sparseSendCount = MAX_SPARSE_SEND_COUNT;
+      // The skipped ticks count, because none of them could find a silence.
+      idleTickNanos = fast ? FAST_TIMEOUT_NANOS : timeoutNanos;
+      waitTickNanos = fast ? FAST_TIMEOUT_NANOS : 0;
+      long delayNanos = fast ? FAST_TIMEOUT_NANOS + FAST_TICK_NANOS : timeoutNanos;
+      timer = loop.schedule(Duration.ofNanos(delayNanos), tickTask);
+    } else {
       idleTickNanos = 0;
       waitTickNanos = 0;
-      cancelTimer();
       scheduleTick();
-      if (!calibrated) {
-        sendPing();
-      }
+    }
+    // Only a pong shortens the timeout. This ping shares the write of the frame.
+    if (!calibrated || (isSparse() && nowNanos - pingNanos >= IDLE_PING_NANOS)) {
+      sendPing();
     }
   }
 
@@ -106,6 +145,9 @@ final class LinkLiveness {
       pingPending = true;
       pingNanos = loop.nanoTime();
       link.writePing();
+    }
+    if (backingOff) {
+      restartTicks();
     }
     startWatching();
   }
@@ -121,10 +163,34 @@ final class LinkLiveness {
     }
     idleTickNanos = 0;
     waitTickNanos = 0;
-    if (silent || !answered) {
+    boolean changed = silent || !answered;
+    if (silent || backingOff) {
       silent = false;
+      restartTicks();
+    }
+    if (changed) {
       answered = true;
       link.onLivenessChanged();
+    }
+  }
+
+  /** Called after the streams have handled a frame. */
+  void finishFrame(boolean pong) {
+    consecutivePongCount = pong ? consecutivePongCount + 1 : 0;
+    if (stopped || !ticking || pingPending) {
+      return;
+    }
+    if (isSparse() && !link.isAwaitingAck()) {
+      cancelTimer();
+      stopTicking();
+    } else if (consecutivePongCount > PONGS_BEFORE_BACKOFF) {
+      int exponent = Math.min(consecutivePongCount - PONGS_BEFORE_BACKOFF, 6);
+      long delayNanos =
+          Math.max(timeoutNanos, Math.min(MAX_BACKOFF_NANOS, timeoutNanos << exponent));
+      backingOff = true;
+      idleTickNanos = timeoutNanos;
+      cancelTimer();
+      timer = loop.schedule(Duration.ofNanos(delayNanos), tickTask);
     }
   }
 
@@ -195,14 +261,14 @@ final class LinkLiveness {
   }
 
   private void runTick() {
+    backingOff = false;
     long idleNanos = idleTickNanos;
     idleTickNanos += getTickNanos();
     long waitNanos = waitTickNanos;
     waitTickNanos = fast && link.isAwaitingAck() ? waitNanos + FAST_TICK_NANOS : 0;
     boolean idle = idleNanos >= timeoutNanos;
     if (idle && !pingPending && !link.isAwaitingAck()) {
-      ticking = false;
-      timer = loop.schedule(Duration.ofNanos(IDLE_PING_NANOS), this::sendPing);
+      stopTicking();
       return;
     }
     scheduleTick();
@@ -222,13 +288,39 @@ final class LinkLiveness {
     }
   }
 
+  private boolean isSparse() {
+    return sparseSendCount > 0;
+  }
+
+  private void restartTicks() {
+    backingOff = false;
+    idleTickNanos = 0;
+    cancelTimer();
+    if (!stopped) {
+      scheduleTick();
+    }
+  }
+
+  private void stopTicking() {
+    ticking = false;
+    sparseSendCount = 0;
+    idleStartNanos = loop.nanoTime();
+    timer = loop.schedule(Duration.ofNanos(IDLE_PING_NANOS), this::sendPing);
+  }
+
   private static long toTimeoutNanos(long sampleNanos) {
     return Math.min(MAX_TIMEOUT_NANOS, ROUND_TRIP_FACTOR * sampleNanos);
   }
 
   private long getTickNanos() {
-    return fast && !silent
-        ? FAST_TICK_NANOS
+    if (silent) {
+      return SILENT_TICK_NANOS;
+    }
+    if (fast) {
+      return FAST_TICK_NANOS;
+    }
+    return isSparse()
+        ? timeoutNanos / 2
         : Math.min(MAX_TICK_NANOS, timeoutNanos / MIN_TIMEOUT_NANOS * MIN_TICK_NANOS);
   }
 

@@ -27,7 +27,12 @@ class ChainLinkTest {
   private final ChainLink link;
   private Connection headConnection;
   private boolean awaitingAck = true;
+
+  /** Whether an ack follows each pong, as on a link whose streams advance. */
+  private boolean acking = true;
+
   private int pingCount;
+  private int pollCount;
 
   ChainLinkTest() {
     head.listen(
@@ -40,6 +45,10 @@ class ChainLinkTest {
                 if (frame.readByte() == FrameType.PING) {
                   pingCount++;
                   connection.appendFrame(1).writeByte(FrameType.PONG);
+                  if (acking) {
+                    ByteBuf ack = connection.appendFrame(AckFrames.getFrameBytes(0));
+                    AckFrames.finishFrame(ack, AckFrames.startFrame(ack));
+                  }
                 }
               }
 
@@ -85,12 +94,80 @@ class ChainLinkTest {
   }
 
   @Test
+  void promptAnswerOnAnIdleLinkCausesNoTick() {
+    awaitingAck = false;
+    simulation.runFor(Duration.ofSeconds(5));
+    pollCount = 0;
+    for (int index = 0; index < 10; index++) {
+      link.sendPing();
+      simulation.runFor(Duration.ofMillis(100));
+    }
+
+    // Each tick polls the stream, and so does each answer.
+    assertThat(pollCount).isEqualTo(10);
+  }
+
+  @Test
+  void idleLinkWithALongRoundTripFindsSilenceAfterItsTimeout() {
+    simulation.getNetwork().setDelay("writer", "head", Duration.ofMillis(100));
+    awaitingAck = false;
+    simulation.runFor(Duration.ofSeconds(30));
+    silenceChanges.clear();
+    link.sendPing();
+    simulation.runFor(Duration.ofMillis(500));
+    head.pause();
+    awaitingAck = true;
+    link.sendEmptyPacket(0, 0, 0);
+
+    simulation.runFor(Duration.ofMillis(300));
+    assertThat(silenceChanges).isEmpty();
+    simulation.runFor(Duration.ofMillis(250));
+    assertThat(silenceChanges).containsExactly(true);
+  }
+
+  @Test
   void linkWithSlowAcksSoonReturnsToTheLongTimeout() {
     pingCount = 0;
     simulation.runFor(Duration.ofSeconds(10));
 
     // One ping per 15 ms, and at most 10 per second from the budget.
     assertThat(pingCount).isLessThan(667 + 100);
+  }
+
+  @Test
+  void pingsBackOffWhileOnlyPongsArrive() {
+    acking = false;
+    pingCount = 0;
+    simulation.runFor(Duration.ofSeconds(10));
+    assertThat(pingCount).isBetween(20, 30);
+
+    head.pause();
+    simulation.runFor(Duration.ofMillis(520));
+    assertThat(silenceChanges).containsExactly(true);
+  }
+
+  @Test
+  void ackEndsTheBackoff() {
+    acking = false;
+    simulation.runFor(Duration.ofSeconds(10));
+    acking = true;
+    link.sendPing();
+    simulation.runFor(Duration.ofMillis(1));
+
+    head.pause();
+    simulation.runFor(Duration.ofMillis(25));
+
+    assertThat(silenceChanges).containsExactly(true);
+  }
+
+  @Test
+  void silentLinkTicksRarely() {
+    head.pause();
+    simulation.runFor(Duration.ofSeconds(1));
+    pollCount = 0;
+    simulation.runFor(Duration.ofSeconds(5));
+
+    assertThat(pollCount).isLessThanOrEqualTo(21);
   }
 
   @Test
@@ -165,6 +242,7 @@ class ChainLinkTest {
 
     @Override
     public boolean isAwaitingAck() {
+      pollCount++;
       return awaitingAck;
     }
 
