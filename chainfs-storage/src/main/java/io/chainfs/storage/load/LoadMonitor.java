@@ -16,6 +16,11 @@ import org.jspecify.annotations.Nullable;
 public final class LoadMonitor {
   private static final int SAMPLES_PER_HEARTBEAT = 5;
 
+  /** A round of pings wakes both ends of each link, and so costs as much as several packets. */
+  private static final int PACKETS_PER_SAMPLE = 16;
+
+  private static final int PACKETS_PER_DELAY_SAMPLE = 4;
+
   private final EventLoop loop;
   private final ReplicaStore store;
   private final StreamService streams;
@@ -48,10 +53,10 @@ public final class LoadMonitor {
     instructions = response;
     scheduleSample();
     if (isSampling()) {
-      // The timer runs no more often than packets arrive, so a nearly idle node rarely wakes up.
+      // The timer follows the packet rate, so it adds few wake-ups to those of the traffic.
       loopDelay.start(
-          Duration.ofMillis(response.getIntervalMillis()).toNanos()
-              / Math.max(SAMPLES_PER_HEARTBEAT, packetCount));
+          Duration.ofMillis(response.getIntervalMillis()),
+          Math.max(SAMPLES_PER_HEARTBEAT, packetCount / PACKETS_PER_DELAY_SAMPLE));
     } else {
       loopDelay.stop();
     }
@@ -84,10 +89,22 @@ public final class LoadMonitor {
     return streams.getStreamCount() > 0 || instructions.getRunProbes();
   }
 
+  /** Returns the samples per heartbeat, which follow the traffic unless a fault is suspected. */
+  private int computeSampleCount() {
+    if (instructions.getRunProbes()
+        || instructions.getProbePeersCount() > 0
+        || links.hasFailures()) {
+      return SAMPLES_PER_HEARTBEAT;
+    }
+    return isSampling()
+        ? (int) Math.min(SAMPLES_PER_HEARTBEAT, 1 + packetCount / PACKETS_PER_SAMPLE)
+        : 0;
+  }
+
   private void scheduleSample() {
-    if (sampleTimer == null
-        && (isSampling() || links.hasFailures() || instructions.getProbePeersCount() > 0)) {
-      int meanMillis = Math.max(10, instructions.getIntervalMillis() / SAMPLES_PER_HEARTBEAT);
+    int sampleCount = computeSampleCount();
+    if (sampleTimer == null && sampleCount > 0) {
+      int meanMillis = Math.max(10, instructions.getIntervalMillis() / sampleCount);
       // With a fixed interval, every sample could fall between a peer's periodic loopDelay.
       int delayMillis = meanMillis / 2 + loop.getRandom().nextInt(meanMillis);
       sampleTimer = loop.schedule(Duration.ofMillis(delayMillis), this::takeSample);

@@ -11,10 +11,14 @@ final class LoopDelayMeter {
   /** The timer misses up to this much of each delay. */
   private static final Duration MIN_INTERVAL = Duration.ofMillis(4);
 
+  /** On a saturated host every tick is late, and more ticks would lengthen the delays. */
+  private static final int MAX_TICKS_PER_HEARTBEAT = 64;
+
   private final EventLoop loop;
   private final StallHistory stalls;
   private EventLoop.@Nullable Timer timer;
   private Duration interval = MIN_INTERVAL;
+  private long minIntervalNanos = MIN_INTERVAL.toNanos();
   private long nextIntervalNanos = Long.MAX_VALUE;
   private long dueNanos;
   private double squaredDelayNanos;
@@ -25,8 +29,10 @@ final class LoopDelayMeter {
   }
 
   /** Starts the timer or changes its interval. */
-  void start(long intervalNanos) {
-    interval = Duration.ofNanos(Math.max(MIN_INTERVAL.toNanos(), intervalNanos));
+  void start(Duration heartbeatInterval, long ticksPerHeartbeat) {
+    long heartbeatNanos = heartbeatInterval.toNanos();
+    minIntervalNanos = Math.max(MIN_INTERVAL.toNanos(), heartbeatNanos / MAX_TICKS_PER_HEARTBEAT);
+    interval = Duration.ofNanos(Math.max(minIntervalNanos, heartbeatNanos / ticksPerHeartbeat));
     if (timer == null) {
       scheduleTimer();
     }
@@ -59,9 +65,9 @@ final class LoopDelayMeter {
     long nowNanos = loop.nanoTime();
     if (timer != null && nowNanos - dueNanos > 0) {
       squaredDelayNanos += Math.pow((double) (nowNanos - dueNanos), 2);
-      if (nowNanos - dueNanos > MIN_INTERVAL.toNanos()) {
+      if (nowNanos - dueNanos > minIntervalNanos) {
         // A long interval would miss most of the next delay too.
-        nextIntervalNanos = MIN_INTERVAL.toNanos();
+        nextIntervalNanos = minIntervalNanos;
       }
       stalls.recordStall(Stall.Cause.PAUSE, 0, dueNanos, nowNanos);
       dueNanos = nowNanos;
