@@ -3,9 +3,11 @@ package io.chainfs.simulation.scenario;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.chainfs.protocol.FrameType;
+import io.chainfs.protocol.StorageMethods;
 import io.chainfs.simulation.cluster.StorageHost;
 import io.chainfs.transport.simulation.SimulatedNetwork;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
@@ -66,6 +68,25 @@ class SlowStandbyScenarioTest extends Scenario {
     flushRepeatedly(logs, Duration.ofSeconds(15));
 
     assertThat(logs).allMatch(ScenarioFile::hasReadyStandby);
+  }
+
+  @Test
+  void slowRoundsReuseTheirConnections() {
+    startLongLog();
+    simulation.runFor(Duration.ofSeconds(5));
+    long startNanos = simulation.nanoTime();
+    List<Long> connectionNanos = new ArrayList<>();
+    network.addInterceptor(
+        frame -> {
+          if (frame.isRequest(StorageMethods.READ_BATCH)) {
+            connectionNanos.add(frame.getConnectionStartNanos());
+            frame.delay(Duration.ofMillis(1900));
+          }
+        });
+
+    simulation.runFor(Duration.ofSeconds(20));
+
+    assertThat(connectionNanos).hasSizeGreaterThan(6).allMatch(nanos -> nanos < startNanos);
   }
 
   private ScenarioFile startLongLog() {

@@ -72,6 +72,9 @@ final class StandbyFollower implements ActiveReplica.Appender {
   /** Three rounds visit all members before an idle connection closes. */
   private static final long MAX_INTERVAL_NANOS = Duration.ofMillis(1100).toNanos();
 
+  /** Otherwise slow rounds would each open a connection, which adds to the load that slows them. */
+  private static final Duration IDLE_EXTENSION = Duration.ofSeconds(12);
+
   private static final long MIN_INTERVAL_NANOS = Duration.ofMillis(20).toNanos();
   private static final Duration RETRY_DELAY = Duration.ofMillis(200);
   private static final Duration CALL_TIMEOUT = Duration.ofSeconds(2);
@@ -227,14 +230,11 @@ final class StandbyFollower implements ActiveReplica.Appender {
             .setStandby(request.getReplica())
             .build();
     context.network().getHostCache().recordHint(member);
+    String address = Shards.getShardAddress(member, replica.getBlockId());
     context
         .rpc()
         .callWithAttachment(
-            Shards.getShardAddress(member, replica.getBlockId()),
-            TrafficClass.LOW_LATENCY,
-            StorageMethods.READ_BATCH,
-            read,
-            CALL_TIMEOUT)
+            address, TrafficClass.LOW_LATENCY, StorageMethods.READ_BATCH, read, CALL_TIMEOUT)
         .whenComplete(
             loop.guardCallback(
                 (reply, error) -> {
@@ -244,6 +244,7 @@ final class StandbyFollower implements ActiveReplica.Appender {
                     handleError(ChainFsException.from(error));
                   }
                 }));
+    context.rpc().setIdleExtension(address, IDLE_EXTENSION);
   }
 
   private void handleReply(ReadBatchRequest read, RpcReply<ReadBatchResponse> reply) {
