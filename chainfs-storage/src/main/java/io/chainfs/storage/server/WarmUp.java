@@ -60,17 +60,29 @@ final class WarmUp implements Shard.Listener {
   private static final Duration TIMEOUT = Duration.ofSeconds(5);
   private static final String DIRECTORY_PREFIX = "chainfs-warm-up-";
   private static final Duration ABANDONED_DIRECTORY_AGE = Duration.ofMinutes(10);
-  private static final int BLOCK_COUNT = 16;
   private static final long BUFFER_BYTES = 4 << 20;
-
-  /** One round stays below the optimizing compiler's thresholds. See journal/cold-start.md. */
-  private static final int MAX_ROUND_COUNT = 10;
 
   /** No round starts later, so that a busy machine runs only the first. */
   private static final Duration MAX_REPETITION_TIME = Duration.ofSeconds(3);
 
   /** Rounds that start later run beside the registration, while clients are still starting. */
   private static final Duration MAX_START_DELAY = Duration.ofSeconds(1);
+
+  /** The blocks of a round run concurrently. Each has its packets, and then its chain changes. */
+  record Workload(int maxRoundCount, int blockCount, int packetCount, int changeCount) {
+    /**
+     * The changes of one round reach the first compiler's threshold, and the packets of ten rounds
+     * that of the optimizing compiler. See journal/cold-start.md.
+     */
+    static final Workload FULL = new Workload(10, 16, 64, 16);
+
+    /**
+     * Compiles only the flush path, and loads the classes of the rest. A node with one processor
+     * shares it with many others, whose flushes wait for each warm-up. See
+     * journal/large-cluster-wake-ups.md.
+     */
+    static final Workload SHORT = new Workload(1, 2, 70, 2);
+  }
 
   /** The node may serve once {@code sufficient} has completed. */
   record Progress(CompletableFuture<Void> sufficient, CompletableFuture<Void> finished) {
@@ -81,11 +93,13 @@ final class WarmUp implements Shard.Listener {
   }
 
   private final Network network;
+  private final Workload workload;
   private final Duration stepTimeout;
   private final List<ReplicaLocation> nodes = new ArrayList<>();
   private final List<Shard> shards = new ArrayList<>();
 
-  private WarmUp(Network network, Duration stepTimeout) {
+  private WarmUp(Network network, Workload workload, Duration stepTimeout) {
+    this.workload = workload;
     this.stepTimeout = stepTimeout;
     this.network = network;
   }
@@ -98,6 +112,8 @@ final class WarmUp implements Shard.Listener {
   static Progress start(Settings settings, BooleanSupplier idle) {
     long startNanos = System.nanoTime();
     CompletableFuture<Void> sufficient = new CompletableFuture<>();
+    Workload workload =
+        Runtime.getRuntime().availableProcessors() > 1 ? Workload.FULL : Workload.SHORT;
     BooleanSupplier repeat =
         () -> {
           long elapsedNanos = System.nanoTime() - startNanos;
@@ -110,7 +126,7 @@ final class WarmUp implements Shard.Listener {
         CompletableFuture.runAsync(
             () -> {
               try {
-                long byteCount = runWorkload(settings, TIMEOUT, repeat);
+                long byteCount = runWorkload(settings, workload, TIMEOUT, repeat);
                 logger.info(
                     "Warmed up with bytes={} in durationMillis={}",
                     byteCount,
@@ -132,7 +148,8 @@ final class WarmUp implements Shard.Listener {
    *
    * @param repeat is asked before each further round
    */
-  static long runWorkload(Settings settings, Duration stepTimeout, BooleanSupplier repeat)
+  static long runWorkload(
+      Settings settings, Workload workload, Duration stepTimeout, BooleanSupplier repeat)
       throws IOException {
     Path directory = Files.createTempDirectory(DIRECTORY_PREFIX);
     try (PortReservations ports = new PortReservations();
@@ -142,7 +159,8 @@ final class WarmUp implements Shard.Listener {
                 1,
                 settings,
                 error -> logger.warn("Uncaught error in the warm-up", error))) {
-      WarmUp warmUp = new WarmUp(transport.createNetworkWithBulkLoop(settings), stepTimeout);
+      WarmUp warmUp =
+          new WarmUp(transport.createNetworkWithBulkLoop(settings), workload, stepTimeout);
       try {
         for (int index = 0; index < Limits.REPLICA_COUNT; index++) {
           warmUp.startShard(
@@ -246,12 +264,11 @@ final class WarmUp implements Shard.Listener {
             .build());
   }
 
-  /** Returns the bytes of the first round. With one core, no optimizing compiler runs beside it. */
+  /** Returns the bytes of the first round. */
   private long runRounds(BooleanSupplier repeat) {
     long byteCount = callOnLoop(() -> writeBlocks(1));
-    int roundCount = Runtime.getRuntime().availableProcessors() > 1 ? MAX_ROUND_COUNT : 1;
-    for (int round = 1; round < roundCount && repeat.getAsBoolean(); round++) {
-      int firstBlockId = 1 + round * BLOCK_COUNT;
+    for (int round = 1; round < workload.maxRoundCount() && repeat.getAsBoolean(); round++) {
+      int firstBlockId = 1 + round * workload.blockCount();
       callOnLoop(() -> writeBlocks(firstBlockId));
     }
     return byteCount;
@@ -260,11 +277,11 @@ final class WarmUp implements Shard.Listener {
   private CompletableFuture<Long> writeBlocks(int firstBlockId) {
     ChainLinkPool links = new ChainLinkPool(network);
     RpcClient rpc = new RpcClient(network);
-    return IntStream.range(firstBlockId, firstBlockId + BLOCK_COUNT)
+    return IntStream.range(firstBlockId, firstBlockId + workload.blockCount())
         .mapToObj(
             blockId ->
-                new WarmUpBlock(links, rpc, stepTimeout, nodes, blockId)
-                    .writeBlock()
+                new WarmUpBlock(links, rpc, stepTimeout, nodes, blockId, workload.packetCount())
+                    .writeBlock(workload.changeCount())
                     .thenCompose(length -> retireBlock(rpc, blockId, length)))
         .reduce(
             CompletableFuture.completedFuture(0L),

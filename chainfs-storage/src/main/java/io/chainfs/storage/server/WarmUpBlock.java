@@ -18,15 +18,12 @@ import java.util.concurrent.CompletableFuture;
  * and then by the previous tail, which is demoted and promoted.
  */
 final class WarmUpBlock {
-  /** The changes of all blocks together reach the first compiler's threshold. */
-  private static final int CHANGE_COUNT = 16;
-
-  private static final int FIRST_PACKET_COUNT = 64;
+  private static final int MAX_CHANGE_COUNT = 16;
   private static final int PACKETS_PER_CHANGE = 4;
   private static final int TAIL_INDEX = Limits.REPLICA_COUNT - 1;
 
   /** Separates the replica IDs and stamps of different blocks. */
-  private static final int IDS_PER_BLOCK = Limits.REPLICA_COUNT + CHANGE_COUNT;
+  private static final int IDS_PER_BLOCK = Limits.REPLICA_COUNT + MAX_CHANGE_COUNT;
 
   private final ChainLinkPool links;
   private final RpcClient rpc;
@@ -39,7 +36,8 @@ final class WarmUpBlock {
       RpcClient rpc,
       Duration callTimeout,
       List<ReplicaLocation> nodes,
-      long blockId) {
+      long blockId,
+      int firstPacketCount) {
     this.links = links;
     this.rpc = rpc;
     this.callTimeout = callTimeout;
@@ -53,17 +51,17 @@ final class WarmUpBlock {
       first.addMembers(node.toBuilder().setReplicaId(replicaId++));
     }
     pipeline = first.build();
-    writer = new WarmUpWriter(links, pipeline, 0, FIRST_PACKET_COUNT);
+    writer = new WarmUpWriter(links, pipeline, 0, firstPacketCount);
   }
 
   static long getHeadReplicaId(long blockId) {
     return IDS_PER_BLOCK * blockId;
   }
 
-  /** Completes with the length of the sealed block. */
-  CompletableFuture<Long> writeBlock() {
+  /** Completes with the length of the sealed block. {@code changeCount} is from 1 to 16. */
+  CompletableFuture<Long> writeBlock(int changeCount) {
     CompletableFuture<Long> written = writer.getResult().thenCompose(length -> replaceTail());
-    for (int change = 1; change < CHANGE_COUNT; change++) {
+    for (int change = 1; change < changeCount; change++) {
       written =
           written.thenCompose(length -> demotePreviousTail().thenCompose(ready -> replaceTail()));
     }

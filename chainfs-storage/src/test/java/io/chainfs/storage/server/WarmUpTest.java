@@ -10,7 +10,17 @@ import org.junit.jupiter.api.Test;
 class WarmUpTest {
   @Test
   void everyBlockIsWrittenThroughAllItsPipelines() throws IOException {
-    assertThat(WarmUp.runWorkload(Settings.empty(), Duration.ofMinutes(1), () -> true))
+    assertThat(
+            WarmUp.runWorkload(
+                Settings.empty(), WarmUp.Workload.FULL, Duration.ofMinutes(1), () -> true))
         .isEqualTo((64 + 16 * 5) * (3000 + 15 * 300));
+  }
+
+  @Test
+  void shortWorkloadWritesTwoBlocksWithTwoChanges() throws IOException {
+    assertThat(
+            WarmUp.runWorkload(
+                Settings.empty(), WarmUp.Workload.SHORT, Duration.ofMinutes(1), () -> true))
+        .isEqualTo((70 + 2 * 5) * (3000 + 300));
   }
 }
