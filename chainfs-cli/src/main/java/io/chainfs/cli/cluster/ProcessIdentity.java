@@ -11,7 +11,6 @@ import java.util.Optional;
 record ProcessIdentity(long pid, long startTicks, String bootId) {
   // Indexes into the fields of proc_pid_stat(5) that follow the command name.
   private static final int STATE_INDEX = 0;
-  private static final int SESSION_INDEX = 3;
   private static final int THREAD_COUNT_INDEX = 17;
   private static final int START_TICKS_INDEX = 19;
 
@@ -42,12 +41,6 @@ record ProcessIdentity(long pid, long startTicks, String bootId) {
   /** Returns whether the process with {@code pid} is stopped by a signal or has exited. */
   static boolean isStopped(long pid) throws IOException {
     return readStatFields(pid).map(fields -> fields[STATE_INDEX].matches("[TtZ]")).orElse(true);
-  }
-
-  static boolean isSessionLeader(long pid) throws IOException {
-    return readStatFields(pid)
-        .filter(fields -> Long.parseLong(fields[SESSION_INDEX]) == pid)
-        .isPresent();
   }
 
   void writeRecord(Path file) throws IOException {
