@@ -45,6 +45,7 @@ One file for each design decision, and one in [bugs](bugs) for each class of bug
 - [Journal recycling and write-back](journal-recycling.md)
 - [The journal at 15 logs per node](journal-space.md)
 - [Recovery of nearly full large blocks](large-block-recovery.md)
+- [Wake-ups and feedback on 1,000 local nodes](large-cluster-wake-ups.md)
 - [A thousand storage processes on one host](large-local-cluster.md)
 - [Clients during elections, partitions and bursts](leader-failover.md)
 - [The length of an open block as a pure rule](length-rule.md)
@@ -262,6 +263,8 @@ One file for each design decision, and one in [bugs](bugs) for each class of bug
 - [A new directory was formatted in its bare mount point](bugs/new-directory-in-bare-mount-point.md)
 - [A new directory was refused while another was given up](bugs/new-directory-refused-beside-removed-volume.md)
 - [A majority with a slow disk elected no leader](bugs/no-election-with-a-slow-voter.md)
+- [Three slow members split every vote](bugs/slow-members-split-every-vote.md)
+- [The launcher could still lower its own terminal](bugs/launcher-lowers-its-terminal.md)
 - [A node that could not serve stayed healthy](bugs/node-that-cannot-serve-stays-healthy.md)
 - [Members on old directories spoiled a restore](bugs/old-member-after-restore.md)
 - [A node of 0.3.0 confirmed replicas without reading them](bugs/old-node-confirms-without-reading.md)
