@@ -100,3 +100,9 @@ Wrong guess: that halving the wake-ups of a healthy node would keep the host bel
 
 A member that freezes while its chain already waits is found up to 500 ms later, but no later than that wait has lasted. A node with under 64 packets per heartbeat has fewer round trips in each report.
 The first chain changes of a node with one processor run in the interpreter. The fake peer of `ChainLinkTest` now sends an ack with each pong, so that its cases keep their limits.
+
+## Tests
+
+`promptAnswerOnAnIdleLinkCausesNoTick` (70 polls instead of 10), `pingsBackOffWhileOnlyPongsArrive` (733 pings instead of at most 30) and `slowRoundsReuseTheirConnections` fail on the earlier code.
+`silentLinkTicksRarely` passes there too, so it proves nothing about the silent tick. No test covers the pacing in `LoadMonitor` and `LoopDelayMeter`.
+`idleLinkWithALongRoundTripFindsSilenceAfterItsTimeout` fails there because the link turned silent within 300 ms, against 300 to 550 now. That difference was not traced.
