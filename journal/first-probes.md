@@ -24,6 +24,20 @@ That shows that the mechanism suffices, and not that their handshakes took that 
 | Apply the factor to a second probe | Not built: it still waits for the slowest of 400 concurrent handshakes. A member that leads within 20 s of its start therefore still has slow first probes. |
 | Followers run the leader's probes, every 2 s | Not built: it triples the wake-ups of idle nodes, and a follower's probe would make a node report that a leader has reached it. |
 
+## Real processes
+
+Three members, eight nodes in four racks and 12 logs ran without TLS behind a TCP proxy, which held the first bytes of each new connection of a member for 400 ms, except those of Raft. The leader was killed and a rack frozen.
+Two alternating pairs ran on four busy shared cores, so only the difference means something.
+
+| ms after the fault | 3e688dd7 | With the change of d12d4029 |
+|---|---|---|
+| The new leader serves | 331, 389 | 409, 456 |
+| The first chain has changed | 950, 2,340 | 728, 680 |
+| Longest flush | **2,133, 2,417** | **1,000, 678** |
+| Slowest first probe | Not logged | 12, 9 |
+
+The writers' own delayed connection to a follower probably takes most of the rest. The run of 1,000 ms was not examined.
+
 ## Cost
 
 Each member keeps two connections to each node, and sends one ping on each in 10 s: 2,000 sockets and 200 calls/s for 1,000 nodes.

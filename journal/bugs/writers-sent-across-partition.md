@@ -39,6 +39,11 @@ The first fix of cause 7 ignored every frame without an open stream. That includ
 Three tests of `KnownChainStallsTest`, both of `PartitionSideScenarioTest` and `ChainLinkTest.acksOfAnEndedStreamDoNotHideAOneWayCut` failed without the fixes.
 One of the first three drained a node, which exits after 20 s and leaves only two connected nodes. It now starts a maintenance, as the tester's script does.
 
+The row "With all" ran with the first fix of cause 7.
+
+The tester's three scripts hold on real processes. After the first recovery, the two about planned moves had a longest flush of 125 and 122 ms; the first 20 s of the rack partition had one of 4.3 s.
+Those two first failed at a load average of 100 on eight cores, with one stall of 16 and of 9 s, while their client had hardly started. Neither stalled again in that run. Starvation is the likely cause, and was not isolated.
+
 ## Cost
 
 While a partition lasts, all nodes keep pinging peers and probing their journals. A node that has no successor on its side keeps its logs, so its drain runs into its timeout, and `admin maintenance --wait` waits.
