@@ -66,7 +66,7 @@ Derived from the nodes' counters and the device's, for bytes that members receiv
 | All | 1.27 | 1.04 | 9.5 |
 
 Nothing large can be removed from the dense shape: its batches exceed the size up to which segments are zeroed. The light shape's padding is one page per sync, which durability needs.
-Its journals were still within their preallocated size. Once they grow, zeros add another 5.3 by calculation. Those are kept, because [sparse segments are slower](journal-space.md#growing-the-log), and the disk then has half of its sustained rate left.
+Its journals were still within their preallocated size. Once they grow, zeros add about as much as the journals write: 61 and 73 MB/s in the two light runs of the [result](#result). Those are kept, because [sparse segments are slower](journal-space.md#growing-the-log), and the disk then has half of its sustained rate left.
 
 ## The light shape
 
@@ -99,6 +99,29 @@ The options were `--warmup 10s --duration 23s --stream-writers 1 --fault kill@3s
 
 P has almost no effect, so its rows show the noise. B was not run without W.
 In virtual time, W alone lowers the busy log's stall in `BusyLogScenarioTest` from at least 3.3 s to 1.7 s, while the worst other log's rises from 1.4 to 1.5 s.
+
+## Result
+
+113459d0 and cf73234b, which adds W and B, alternated on a 32-core host with its real disk and up to 3 cores of steal time. **Each cell is one run, and the disk's slow phases fell at different times in each.**
+
+| Shape | | Highest after the kill | After the freeze | p99 | 1,000 flushes/s | Streams, MB/s |
+|---|---|---|---|---|---|---|
+| Dense | Before | 19.4 s | 4.2 s | 9.7 s | 52 | 35 |
+| | After | 6.3 s | 4.4 s | 2.5 s | 54 | 31 |
+| Dense with 40 writers at 5 times the rate, `kill@14s` and `freeze@25s` | Before | 21.6 s | 17.2 s | 16.4 s | 34 | 35 |
+| | After | 2.1 s | 3.6 s | 2.2 s | 66 | 33 |
+| Light | Before | 45 ms | 81 ms | 5.5 ms | 12 | |
+| | After | 51 ms | 46 ms | 6.3 ms | 12 | |
+
+The comparison favors the change in the second pair: the earlier build's disk fell to 300 MB/s for 5 s between the faults, and the records of that stall count for the kill. In the first pair, the earlier build's freeze met a fast disk, and the later one's a limited disk.
+The later build's disk fell to 385 MB/s before its kill, which is less than the logs need. A commit on the limited disk took 155 to 192 ms in the median, against 26 to 68.
+
+**The dense target of 1 s is missed.** The freezes of the later build copied 335 and 615 MB at about 440 MB/s, which takes 0.8 and 1.4 s before any backlog. Their 4.4 and 3.6 s are 2.9 and 1.3 times the limit above.
+The slowest changes of the later build took 7.6 and 15 s, and of the earlier one 8.8 s. The first two exceed every log's latency in their runs, so they were probably copies of a stream's block. That was not checked.
+
+The light shape owes its gain to the standbys' share of the disk in the earlier build: they copied at 270 to 400 MB/s, and all were ready 20 s after the prefill. W and B have no part in it.
+
+Whether the fixes between 8ce9f3bd and 3e688dd7 cost speed was **not measured**. The stalls of 3e688dd7 lie within the range that 8ce9f3bd had on other hosts.
 
 ## What failed, or was not built
 
