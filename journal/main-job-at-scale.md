@@ -10,6 +10,9 @@ One host shares its disk and cores among all nodes, and its round trips take mic
 3. On 400 machines, a fifth of the nodes was excluded at any time, and each log moved once a minute. On 48 again: do these exclusions shorten the tail or lengthen it? A shared host has no slower machines.
 4. The first run on 400 failed the leader and the rack 3 s apart, measured no kill, and left 50 writers unverified. With the release's code: how long do writers stall when both fail at one instant,
    when the new leader knows no standby's state, and is every byte there? One host cannot run this load. The changed programs are rehearsed on 48 machines, which also answers question 3 and gives the tail to compare with.
+5. With members that [keep their connections to the nodes](first-probes.md), and the plan of question 4: how long do 2,000 writers stall when the leader and a rack of 20 fail at one instant, and is every byte there?
+   The release took 2,966 ms, and the target is 1.5 s. What do single kills and freezes cost, how many standbys are unready, how many chains change without a fault, and how fast are the streams?
+   The release's stall did not appear on 48 machines, so a smaller cluster cannot confirm the remedy. A scaled plan was rehearsed on 24.
 
 ## Method
 
