@@ -10,6 +10,7 @@ One file for each design decision, and one in [bugs](bugs) for each class of bug
 - [One assessment of a block, and explicit removals](block-assessment.md)
 - [Bulk bytes off the loops that carry flushes](bulk-loops.md)
 - [Bulk streams, alone and beside log writers](bulk-streams.md)
+- [Fitting the tests into 8 cores](ci-on-eight-cores.md)
 - [The client's cost per flush](client-flush-path.md)
 - [Packaging the client](client-packaging.md)
 - [Cluster and node identity](cluster-identity.md)

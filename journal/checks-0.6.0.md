@@ -52,3 +52,18 @@ The checks of durability are unaffected. How often each override occurs was not 
 | Scripts of the losses and leaks | 40d729cd | 36 hold, and the run ended early. `syncfs` still shows its bug. Hadoop's overwrite needs its [adapted script](programs/hadoop-shell-overwrite.patch). |
 | The other scripts of losses, leaks and wrong answers | Each after its own fix | They hold, [two of them adapted](programs/upgrade-and-restore-scripts.patch). Only one race ran five times. |
 | 2,000 simulator seeds | 40d729cd | Two [failed](bugs/lost-response-stops-quarantine-expiry.md). All pass after that fix. |
+
+## Tests that the speed work changed
+
+A model that wrote none of them read every changed test from 3e688dd7 to df6ebda8, and ran none. Nobody has checked the actions.
+
+| Test | Verdict | Action |
+|---|---|---|
+| `ChainLinkTest` | Looser. Its peer now acks with each pong. A pause of a peer that sends only pongs is found after 520 ms instead of 25. | That is the cost of the pings' backoff, and in the changelog. `peerThatAnswersPingsIsNeverSilent` has its old peer again. Whether the backoff can exceed the promised 600 ms is unchecked. |
+| `FairQueueTest`, a crowded slow device | Looser. Background work may take 20% instead of 12%, because its slots come sooner. | The ceiling is 16.8%; the test measures 16.3%. |
+| `Redundancy.checkFsck` | Looser. It skipped `fsck` while no node was ready, after seed 29 of `RepairRunTest` had met a new leader that no node had confirmed. | It always calls `fsck`, and accepts only a timeout in that state. |
+| `StandbyScenarioTest`, the rate of a copy | 32 MiB/s instead of 8 to 16, as intended | |
+| `KnownChainStallsTest`, a planned move | Easier: maintenance instead of a drain, whose node exits and leaves no possible chain | Open: no twin covers the drain. |
+| `RestoreScenarioTest`, a recovery without a seal | It needs `--longest`, as intended, and still requires every byte. | |
+| Real-process tests | [Smaller caches, and clusters sized for two cores](ci-on-eight-cores.md) | Run them once with the default `it.core.count` before a release. |
+| All others | As strict, or stricter | |

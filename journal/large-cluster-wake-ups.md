@@ -99,7 +99,7 @@ Wrong guess: that halving the wake-ups of a healthy node would keep the host bel
 ## Costs
 
 A member that freezes while its chain already waits is found up to 500 ms later, but no later than that wait has lasted. A node with under 64 packets per heartbeat has fewer round trips in each report.
-The first chain changes of a node with one processor run in the interpreter. The fake peer of `ChainLinkTest` now sends an ack with each pong, so that its cases keep their limits.
+The first chain changes of a node with one processor run in the interpreter. The fake peer of `ChainLinkTest` now sends an ack with each pong, so that its cases keep their limits. With pongs alone, a pause is found after 520 ms instead of 25.
 
 ## Tests
 

@@ -1,11 +1,14 @@
 package io.chainfs.simulation.invariant;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.chainfs.metadata.message.ReplicaRecord;
 import io.chainfs.metadata.state.StateView;
 import io.chainfs.metadata.state.block.Blocks;
 import io.chainfs.protocol.AdminMethods;
 import io.chainfs.protocol.Limits;
 import io.chainfs.protocol.message.CheckFileRequest;
+import io.chainfs.protocol.message.ErrorCode;
 import io.chainfs.protocol.message.LocatedBlock;
 import io.chainfs.simulation.cluster.SimulatedCluster;
 import io.chainfs.simulation.cluster.StorageHost;
@@ -54,18 +57,16 @@ public final class Redundancy {
 
   /** Returns whether {@code fsck} succeeds, which must be true at its start or at its end. */
   public boolean checkFsck() {
-    if (filterReady(cluster.getStorageHosts()).isEmpty()) {
-      // A member that leads for the first time serves nothing until a node has confirmed its log.
-      return false;
-    }
     boolean hadTooFewHosts = findBlockWithTooFewHosts().isPresent();
     CheckFileRequest request = CheckFileRequest.newBuilder().setPath(path).build();
-    boolean healthy =
-        simulation
-                .await(
-                    cluster.getDefaultClient().getClient().call(AdminMethods.CHECK_FILE, request))
-                .getProblemsCount()
-            == 0;
+    var response = cluster.getDefaultClient().getClient().call(AdminMethods.CHECK_FILE, request);
+    simulation.runUntil(response::isDone);
+    if (response.isCompletedExceptionally() && filterReady(cluster.getStorageHosts()).isEmpty()) {
+      // A member that leads for the first time serves nothing until a node has confirmed its log.
+      assertThat(simulation.awaitFailure(response).getCode()).isEqualTo(ErrorCode.TIMEOUT);
+      return false;
+    }
+    boolean healthy = response.join().getProblemsCount() == 0;
     if (healthy && hadTooFewHosts) {
       findBlockWithTooFewHosts().ifPresent(blockId -> reportViolation("fsck succeeded", blockId));
     }

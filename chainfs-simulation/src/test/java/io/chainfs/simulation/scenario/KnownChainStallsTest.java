@@ -12,6 +12,7 @@ import io.chainfs.protocol.message.StandbyState;
 import io.chainfs.simulation.cluster.ClusterOptions;
 import io.chainfs.simulation.cluster.SimulatedCluster;
 import io.chainfs.simulation.cluster.StorageHost;
+import io.chainfs.testing.ExpectedFailure;
 import io.chainfs.transport.simulation.Simulation;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -66,6 +67,23 @@ class KnownChainStallsTest {
 
   @Test
   void standbyWithAHungJournalIsNotPromoted() {
+    ScenarioFile log = startLogAndHangItsStandby();
+    assertNoStallFor(List.of(log), Duration.ofSeconds(10));
+    log.locateChain().get(1).crash();
+
+    assertThat(countStalledLogs(List.of(log), Duration.ofSeconds(2))).as("stalled logs").isZero();
+  }
+
+  @Test
+  @ExpectedFailure("stalled logs")
+  void standbyWhoseHangIsUnnoticedCostsLessThanASecond() {
+    ScenarioFile log = startLogAndHangItsStandby();
+    log.locateChain().get(1).crash();
+
+    assertThat(countStalledLogs(List.of(log), Duration.ofSeconds(1))).as("stalled logs").isZero();
+  }
+
+  private ScenarioFile startLogAndHangItsStandby() {
     startCluster(new ClusterOptions().setStorageNodeCount(6));
     int length = 16 << 20;
     ScenarioFile log = new ScenarioFile(cluster, "log", 2L * length, 2 * length);
@@ -82,10 +100,7 @@ class KnownChainStallsTest {
             state.getLocation(
                 requireNonNull(Standbys.findStandby(requireNonNull(state.getBlock(blockId))))));
     standby.getJournalDisk().setWritesBlocked(true);
-    assertNoStallFor(List.of(log), Duration.ofSeconds(10));
-    log.locateChain().get(1).crash();
-
-    assertThat(countStalledLogs(List.of(log), Duration.ofSeconds(2))).as("stalled logs").isZero();
+    return log;
   }
 
   private void startCluster(ClusterOptions options) {

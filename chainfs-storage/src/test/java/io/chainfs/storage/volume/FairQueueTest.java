@@ -100,7 +100,7 @@ class FairQueueTest {
     runLog(Duration.ofSeconds(5), () -> 500);
     runLog(Duration.ofSeconds(1), () -> 5000);
 
-    assertThat(measureBusyFraction(WorkClass.BULK, () -> 5000)).isBetween(4 * 0.025, 4 * 0.05);
+    assertThat(measureBusyFraction(WorkClass.BULK, () -> 5000)).isBetween(4 * 0.025, 4 * 0.042);
   }
 
   @Test

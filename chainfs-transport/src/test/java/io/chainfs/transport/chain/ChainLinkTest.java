@@ -64,6 +64,7 @@ class ChainLinkTest {
 
   @Test
   void peerThatAnswersPingsIsNeverSilent() {
+    acking = false;
     simulation.runFor(Duration.ofMinutes(1));
 
     assertThat(silenceChanges).isEmpty();
