@@ -14,6 +14,9 @@ The README's known issues list what users can meet. This page has the causes of 
 | `admin status` omits bytes that only a snapshot has lost | Only `fsck` scans snapshots. |
 | Before the finalization, several fixes are partial | A mount truncates in two mutations, S3 deletes open logs permanently, a connector's deletion is decided just before its commit, and a deletion can revive a revoked handle. Without a trash, connectors delete open files. A sync and `tail -F` miss that a public directory has become private, and a multipart completion recreates such a directory as public. |
 
+A model tester found two bugs in the deferred deletions of `sync`, which have expected failures in `SyncIT`. The scheduler takes any failed file with an edit count for the target of a `concat`, so a reopened log blocks the deletions that would free its quota; that is a regression.
+And it marks a target only after opening it. Marking earlier would let every unreadable file block them. Both need the source to say which file absorbed a deleted one. The deferral stays, because the stall is reported and loses nothing.
+
 The stalls that only the record of 0.5.0 admits are unexamined, apart from [an idle directory that stayed slow](bugs/background-starvation.md). `TCP_USER_TIMEOUT` is still unset.
 
 ## Leads

@@ -291,6 +291,38 @@ class SyncIT extends SyncTestBase {
   }
 
   @Test
+  @ExpectedFailure("the source of the concat")
+  void keepsTheSourceOfAConcatWhoseTargetGetsNoDirectory() throws IOException {
+    writeFile(source, "limited/file", "first");
+    writeFile(source, "part", "second");
+    runSync();
+    mirror.setQuota(root + "/limited", new Quota(/* maxBytes= */ null, /* maxEntries= */ 1L));
+    writeFile(source, "limited/new/all", "first");
+    source.concat(root + "/limited/new/all", List.of(root + "/part"));
+
+    assertThat(runner.runCommand(createArguments("--delete")).errorOutput()).contains("quota");
+
+    assertThat(describeTree(mirror, root)).as("the source of the concat").containsKey("/part");
+  }
+
+  @Test
+  @ExpectedFailure("the copy that holds the quota")
+  void failureOfAReopenedLogDelaysNoDeletion() throws IOException {
+    writeFile(source, "removed", "removed");
+    runSync();
+    mirror.setQuota(root, new Quota(/* maxBytes= */ 8L, /* maxEntries= */ null));
+    writeFile(source, "log", "first");
+    source.append(root + "/log").close();
+    source.delete(root + "/removed");
+
+    assertThat(runner.runCommand(createArguments("--delete")).errorOutput()).contains("quota");
+
+    assertThat(describeTree(mirror, root))
+        .as("the copy that holds the quota")
+        .doesNotContainKey("/removed");
+  }
+
+  @Test
   void failureOfAnotherFileDelaysNoDeletion() throws IOException {
     writeFile(source, "removed", "removed");
     source.createDirectories(root + "/limited");
