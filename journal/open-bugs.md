@@ -17,6 +17,10 @@ The README's known issues list what users can meet. This page has the causes of 
 A model tester found two bugs in the deferred deletions of `sync`, which have expected failures in `SyncIT`. The scheduler takes any failed file with an edit count for the target of a `concat`, so a reopened log blocks the deletions that would free its quota; that is a regression.
 And it marks a target only after opening it. Marking earlier would let every unreadable file block them. Both need the source to say which file absorbed a deleted one. The deferral stays, because the stall is reported and loses nothing.
 
+A restore revives a revocation whose `crl.pem` only the members had, because running nodes do not learn it. A model tester showed that; it has no test.
+
+The [pause history](pause-history.md) showed no gain on [24 machines](device-allocation.md#results), and can delay the reaction to a freeze. It should go unless a noisier cluster shows one.
+
 The stalls that only the record of 0.5.0 admits are unexamined, apart from [an idle directory that stayed slow](bugs/background-starvation.md). `TCP_USER_TIMEOUT` is still unset.
 
 ## Leads
@@ -29,5 +33,6 @@ The stalls that only the record of 0.5.0 admits are unexamined, apart from [an i
 - The restore of an old backup sets the slewed clock back, which delays the expiry of all later files with explicit times. A primary whose clock is behind may make a mirror omit new files. A single sync may leave a read-only directory's mode widened.
 - Flink's restore misses a target whose directory is in the trash.
 - A copy out of a private bucket gets no access limit. As with `cp`, only the file's own mode counts.
+- Renaming a `concat`'s target while its job is queued may release the mirror's deletions early. A multipart completion also recreates public ancestors as private.
 - With TLS, administrators cannot abort other users' uploads.
 - A Python directory follower beyond 100,000 files fails at its next reconnect. A signal handler that joins writer threads may deadlock. A delayed resume can reopen a closed file.
