@@ -87,6 +87,7 @@ One file for each design decision, and one in [bugs](bugs) for each class of bug
 - [Keeping one slow machine from spreading](recovery-bursts.md)
 - [Long checks of 0.4.0](release-checks-0.4.0.md)
 - [The figures of 0.5.0](release-figures-0.5.0.md)
+- [The figures of 0.6.0](figures-0.6.0.md)
 - [Long checks of 0.5.0](release-checks-0.5.0.md)
 - [Replica files and the direct path](replica-files.md)
 - [Replica identity, and where a seal is final](replica-identity.md)
