@@ -45,5 +45,7 @@ Nodes of 0.5.0 answer the ping on their probe address with an error, which keeps
 
 ## What stands in the way
 
+**On 400 machines the change did not help.** In [one run](main-job-at-scale.md#kept-connections-on-400-machines) of df6ebda8, the median first probe still took 494 ms, and the leader and a rack cost 3,310 ms, against 2,966 before.
+
 The election takes 0.7 s of the stall. A block without a ready standby waits up to 500 ms for a silence that justifies its copy, and then for the copy.
 A writer's own handshake with a follower runs during the election, but it tries the next member if that takes over 600 ms.

@@ -23,6 +23,72 @@ one client per writer and no prefill. Its stream writer failed, so it ran withou
 Storage machines have 2 virtual cores, drivers 4, and metadata members 4, or 8 in the large run. Their hosts have other tenants, their speeds differ by up to a factor of 2, and their traffic passes through
 user-space tunnels on their own cores. Above 256 machines, a tunnel that was idle for 30 s delays its next packet. So ratios mean more than milliseconds.
 
+## Kept connections on 400 machines
+
+Question 5, in **one run** of df6ebda8, with the release's plan and 15 s more for the verification. The machines were other ones than the release's, so small differences mean nothing.
+**The leader and a rack cost 3,310 ms, against the release's 2,966. The target of 1.5 s is missed, and kept connections did not shorten the stall.**
+All 48 drivers finished without an error, and verified 6.6 and 146.8 GB of logs and 52.4 GB on the stream drivers.
+
+| Phase | Limit, ms | Half | 90% | Last | Highest latency of a record | The release: half; last; highest latency |
+|---|---|---|---|---|---|---|
+| Flush call without faults, by driver's p50 | 6.7: three round trips of 2.04 and a sync | 8.2 | 8.6 | 29 | | 8.0; 24 |
+| Two kills, until each of 21 and 21 chains had changed | 33 | 128, 110 | 145, 113 | 521, 117 | 496, 222 | 103 to 122; 103 to 175; 115 to 145 |
+| Three freezes, 19, 16 and 18 chains | 33 | 135, 136, 146 | 207, 136, 153 | 256, 142, 153 | 274, 266, 155 | 111 to 145; 277 to 965; 264 to 934 |
+| The leader killed and a rack of 20 frozen at one instant, until the new leader served | 500 | 599 | | | | 717 |
+| The new leader's first probes of 377 live nodes, from their start | 2: a round trip | **494** | 530 | 609 | | Not logged |
+| The same fault, until each of 310 chains had changed | 750 | 3,149 | 3,164 | 3,186 | **3,310** | 2,600; 2,890; 2,966 |
+
+The limits are counted as for the release, below. In both runs, a change's time is that of the leader's log line, which is written 50 ms after the commit.
+The third kill hit a node without streams. The median second of that window had a flush of 214 ms, against 155, so only one single fault stands out: one change after a kill took 429 ms from its stamp, for an unknown reason.
+
+| Median driver; slowest driver, ms | No fault, 40 s | The release | Streams and faults, 85 s | The release |
+|---|---|---|---|---|
+| p50 | 14; 65 | 13; 43 | 13; 56 | 13; 22 |
+| p99 | **71**; 344 | 39; 140 | 51; 215 | 50; 100 |
+| p99.9 | **129**; 524 | 71; 213 | 2,523; 2,720 | 1,999; 2,277 |
+| Highest | 246; 700 | 196; 326 | 3,178; 3,310 | 2,785; 2,966 |
+| 1,000 records/s; flushes/s | 400; 208 | 400; 217 | 400; 216 | 400; 214 |
+| Planned moves; changes without a fault, of logs | 2,717; 63 | Not recorded | 707; 133 | Not recorded |
+| 16 streams, MB/s in all | | | **430** | 141 |
+
+One driver lost 65% of its time to its host, and had the highest p50 and p99 of both windows.
+
+| Percent of the cores' time with streams and faults, median machine | User space | Kernel and interrupts | Idle, with disk I/O pending | Taken by the host | Idle |
+|---|---|---|---|---|---|
+| Storage machines | 13 | 44 | 7 | 2 | 33 |
+| The same in the release | 13 | 44 | | | 32 |
+| Log drivers | 11 | 30 | 0 | 2 | 57 |
+| Stream drivers | 7 | 12 | 0 | 1 | 81 |
+| Metadata machines | 7 | 6 | 0 | 2 | 81 |
+
+A storage machine spent 0.19 of its 2 cores in its event loop, 0.06 in journal writes and 0.57 in the tunnels.
+
+### Why the last were last
+
+**They waited for the new leader's grant.** The slowest change of the slowest driver took 127 ms to detect, 2,898 to get its stamp, 47 to copy and 73 to commit.
+No chain of the rack had its stamp until about 1.9 s after the leader began to serve, and most had it after 2.3 s. The leader declined 3,583 suspicions in its first 21 s. Only 2 standbys were unready before the fault.
+
+The release's guess of first probes of 0.4 to 0.5 s is now measured, and four times 494 ms matches that wait. `SuspicionProber` keeps a request's probes until it decides, so a faster second probe does not release the request.
+
+**The guess that kept connections would make these probes fast was wrong.** The fault came 289 s after the last registration, and the future leader had 942 open files a minute before it, which fits two connections to each node.
+Why its probes were slow is **not isolated.** Half of them took 494 to 609 ms, which suggests a common queue at the leader:
+
+- It had 3,387 open files 22 s after the fault, so it gained about 2,400 connections. The other follower gained 900.
+- Its handshake threads ran for 6.1 s in that window and waited 3.7 s for a core, against 1.9 and 0.2 s on the other follower.
+- An echo from the killed leader's machine to it took 104 ms once in the second of the election, and 2 ms before. So the tunnels may have a part.
+
+The simulated scenario and the run behind a proxy delayed only the members' new connections, and not their open ones. So they could not show this.
+Not built: comparing a suspect's silence with the peers' latest probes instead of the request's first ones. That would not depend on why the first probes are slow.
+
+### Other results
+
+- **Standbys catch up in 20 s.** Of 2,000, 1,582 were unready 4 s after the prefill's start time, 16 after 19 s and none after 37 s; the release had 504 after 42 s.
+  The single faults met at most 31, against 5 to 12%. The rack's loss left 200 after 10 s and 9 after 16 s; the release had 145 after 20 s.
+- **Streams are three times as fast,** at 23 to 31 MB/s each by their drivers' means.
+- **The first placement had hot spots, and the tail without faults is worse than the release's.** A node holds 15 chains on average. In the first 13 s of the load, four nodes each lost 284 to 299 different logs to planned moves, after they were excluded as slow.
+  There were 4,005 planned moves in the warm-up, 2,362 in the window's first 15 s and 355 in its other 25 s. The median driver's longest flush per second fell with them, from 113 to 215 ms in those 15 s to 49 to 130 afterwards.
+  The fullest node held 71 streams at the window's start and 27 at its end. The cause was not examined, and it is unknown whether the release had such hot spots. In the second window's load, no node lost more than 20 logs.
+
 ## The release on 400 machines
 
 Question 4, in **one run** of a088fdc6: 400 storage machines in 20 racks, and 2,000 writers on 40 drivers. The second window had blocks of 128 MiB that were filled uniformly, and 16 streams of 2 GiB files.
@@ -55,6 +121,7 @@ The changes themselves took 30 to 160 ms; writers waited for the new leader to g
 The cause is **inferred, not isolated.** A new leader has no connections, so its first probe of each node includes a TLS handshake, beside those of all nodes and stalled writers. Here it may also meet an idle tunnel.
 `SuspicionProber` requires a silence of four times the peers' response time, and declines the request if that exceeds 2 s. First probes of 0.4 to 0.5 s would explain the result, but their times were not recorded.
 Two remedies were not built, because only another run of this size could confirm them: applying the factor to a second probe instead of the handshake, and followers that keep their connections to the nodes.
+The second was built later, and [did not help](#kept-connections-on-400-machines).
 
 **Standbys catch up slowly after a prefill.** The prefill creates 130 GB of open blocks at once, which real logs do not. Of 2,000 standbys, 1,807 were unready 5 s after it, 504 after 42 s, and 59 after 102 s.
 So the single faults met 5 to 12% unready standbys, which probably explains the slowest chains of the freezes. While logs grew from nothing, 0 to 16 were unready.
