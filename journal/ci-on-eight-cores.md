@@ -8,7 +8,7 @@ All trials below shared the host with builds, at load averages of 25 to 100, and
 | Four JVMs | 19 real-process classes in 25 minutes. Each cluster was sized for the whole host, so a metadata member spent 60 to 96 s of CPU time in one class, on its warm-up and both compilers. |
 | Four JVMs that each see two cores | 56 classes in 38 minutes. The launcher then chooses the first compiler and a short warm-up. Clusters that a test starts through `bin/chainfs` still get the whole host. |
 
-The simulator keeps one JVM, because its seeds already run on eight threads. No assertion or timeout changed.
+The simulator keeps one JVM, because its seeds already run on eight threads. No assertion changed.
 
 | Failure in those trials | Cause | Change |
 |---|---|---|
@@ -17,3 +17,4 @@ The simulator keeps one JVM, because its seeds already run on eight threads. No 
 | A cluster did not fit at its restart | Its caches were sized for memory that other tests then took. | `ClusterFixture` limits a cache to 256 MiB. |
 | A JVM's first command exceeded its test's 180 s | All four JVMs created a class archive at once. | They share one installation. |
 | `check_mount.py` exceeded its 180 s | A load average of 55; it was still advancing. | None |
+| `FsckVerifyIT` saw no repair within 10 s, in a later full run | Each poll started a command, which took about 5 s at a load average of 80. | It first waits 10 s for the intact file, without a command. The verdict of `fsck` then has 10 s more. Nobody has checked this change. |

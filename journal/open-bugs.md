@@ -34,5 +34,7 @@ The stalls that only the record of 0.5.0 admits are unexamined, apart from [an i
 - Flink's restore misses a target whose directory is in the trash.
 - A copy out of a private bucket gets no access limit. As with `cp`, only the file's own mode counts.
 - Renaming a `concat`'s target while its job is queued may release the mirror's deletions early. A multipart completion also recreates public ancestors as private.
+- `core/run-core-load.py` reported 12 violations of W3 on df6ebda8. The five that it printed are extra `close` events. Its checker may predate the deferred `close` of suspended files; that is unresolved.
+- `MemoryBudgets.BYTES_PER_SHARD` did not grow with the journal's batches.
 - With TLS, administrators cannot abort other users' uploads.
 - A Python directory follower beyond 100,000 files fails at its next reconnect. A signal handler that joins writer threads may deadlock. A delayed resume can reopen a closed file.

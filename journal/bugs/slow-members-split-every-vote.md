@@ -17,3 +17,12 @@ A transfer and `ElectionStarter` do not wait. The rules for votes are unchanged.
 
 **Open.** The first split vote is not prevented. Why the members' syncs took seconds while the device's writes took under 6 ms was not measured.
 The guess is that a rename waits for a commit of the file system's journal, which waits for starved storage threads.
+
+## The first fix delayed later elections
+
+**Found by** a model tester, on real processes. After one disk stall of 20 s during its vote, a member did not stand for six times as long, even after it had followed a leader.
+When it then had the longest log, a healthy majority had no leader for 51 and 94 s.
+
+**Fix.** A leader's request ends the backoff, and a sync counts for at most 3 s. The third member thus waits at most 18 s, and only until it hears a leader.
+
+**Test.** `SlowVoterTest.stallDuringALostVoteDoesNotPostponeTheNextElectionByMinutes` covers the limit. Only the tester's script covers the end of the backoff.

@@ -12,6 +12,7 @@ import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.Arrays;
@@ -61,6 +62,10 @@ class FsckVerifyIT {
     assertThat(verified.output())
         .contains(directory + "/file", "on %s is corrupt".formatted(holder.getAddress()))
         .contains("1 files, 1 blocks: 0 missing, 1 corrupt");
+    // The start of a command must not count against the timeout of the repair.
+    await()
+        .ignoreException(NoSuchFileException.class)
+        .until(() -> findReplicaFile(holder, content), Optional::isPresent);
     await().until(() -> runner.runCommand("fsck", "--verify", checkedPath).exitCode() == 0);
   }
 

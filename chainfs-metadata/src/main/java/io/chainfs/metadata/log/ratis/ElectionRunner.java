@@ -38,6 +38,9 @@ final class ElectionRunner implements AutoCloseable {
    */
   private static final int BACKOFF_SYNC_TIMES = 3;
 
+  /** A longer sync was a stall, which predicts no later one. */
+  private static final long MAX_BACKOFF_SYNC_NANOS = TimeUnit.SECONDS.toNanos(3);
+
   private final RaftNode node;
   private final RaftServer.Division division;
   private final ElectionControl control;
@@ -53,7 +56,8 @@ final class ElectionRunner implements AutoCloseable {
 
   // Confined to the election thread.
   private long requestNanos;
-  private long nextPreVoteNanos = System.nanoTime();
+  private long lostVoteNanos = System.nanoTime();
+  private long backoffNanos;
 
   /** The server must not have been started. */
   ElectionRunner(
@@ -149,9 +153,9 @@ final class ElectionRunner implements AutoCloseable {
         round = ElectionRound.startVote(division);
       }
       if (!collectVotes(round)) {
-        long syncNanos = requestNanos - startNanos;
-        nextPreVoteNanos =
-            System.nanoTime() + countLowerVoters(round) * BACKOFF_SYNC_TIMES * syncNanos;
+        long syncNanos = Math.min(requestNanos - startNanos, MAX_BACKOFF_SYNC_NANOS);
+        lostVoteNanos = System.nanoTime();
+        backoffNanos = countLowerVoters(round) * BACKOFF_SYNC_TIMES * syncNanos;
         return;
       }
     }
@@ -179,10 +183,17 @@ final class ElectionRunner implements AutoCloseable {
               && division.getInfo().isCandidate()
               && !node.getRequestHandler().isAppending()
               && isEligible()
-              && System.nanoTime() - nextPreVoteNanos >= 0
+              && !isBackingOff()
           ? ElectionRound.startPreVote(division)
           : null;
     }
+  }
+
+  /** A leader's request since the lost vote ends the backoff. */
+  private boolean isBackingOff() {
+    long elapsedNanos = System.nanoTime() - lostVoteNanos;
+    return elapsedNanos < backoffNanos
+        && node.getRequestHandler().getSilenceNanos() >= elapsedNanos;
   }
 
   /** The others may need a leaving member as their leader, because its log is the longest. */

@@ -4,6 +4,7 @@ import static io.chainfs.metadata.log.member.TestGroup.awaitCondition;
 
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
@@ -55,6 +56,44 @@ class SlowVoterTest extends GroupTestBase {
 
     awaitCondition().until(() -> members.stream().anyMatch(TestMember::isRaftLeader));
     members.forEach(member -> member.setSyncDelay(Duration.ZERO));
+    group.commitValues(1);
+    group.assertLeaderHasAcknowledgedValues();
+  }
+
+  /** The candidate has the highest ID, and so the longest backoff, but no other member can win. */
+  @Test
+  void stallDuringALostVoteDoesNotPostponeTheNextElectionByMinutes() throws Exception {
+    List<TestMember> members =
+        group.start(3).stream()
+            .sorted(Comparator.comparing(member -> member.getStatus().getMemberId()))
+            .toList();
+    TestMember lagging = members.get(0);
+    TestMember candidate = members.get(2);
+    lagging.setBlockedPeers(group.getOthers(lagging));
+    group.getOthers(lagging).get(0).setBlockedPeers(List.of(lagging));
+    group.getOthers(lagging).get(1).setBlockedPeers(List.of(lagging));
+    awaitCondition().until(() -> !lagging.isRaftLeader());
+    group.commitValues(1);
+    members.get(1).crash();
+    awaitCondition().until(() -> !candidate.isRaftLeader());
+    Thread.sleep(2000);
+    CompletableFuture<Void> recovery = new CompletableFuture<>();
+    try {
+      candidate.blockDisk(recovery);
+      // The pre-vote succeeds, and the vote waits for the disk.
+      candidate.setBlockedPeers(List.of());
+      Thread.sleep(3000);
+      candidate.setBlockedPeers(List.of(lagging));
+      Thread.sleep(10_000);
+    } finally {
+      recovery.complete(null);
+    }
+    Thread.sleep(3000);
+
+    candidate.setBlockedPeers(List.of());
+    lagging.setBlockedPeers(List.of());
+
+    awaitCondition().until(candidate::isRaftLeader);
     group.commitValues(1);
     group.assertLeaderHasAcknowledgedValues();
   }
