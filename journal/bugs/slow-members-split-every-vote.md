@@ -25,4 +25,4 @@ When it then had the longest log, a healthy majority had no leader for 51 and 94
 
 **Fix.** A leader's request ends the backoff, and a sync counts for at most 3 s. The third member thus waits at most 18 s, and only until it hears a leader.
 
-**Test.** `SlowVoterTest.stallDuringALostVoteDoesNotPostponeTheNextElectionByMinutes` covers the limit. Only the tester's script covers the end of the backoff.
+**Test.** `SlowVoterTest.stallDuringALostVoteDoesNotPostponeTheNextElectionByMinutes` covers the limit. The tester's script now exits 0, with 14.5 s on a busy host, which does not show that a leader's request ends the backoff.
