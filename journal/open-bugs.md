@@ -19,6 +19,8 @@ And it marks a target only after opening it. Marking earlier would let every unr
 
 A restore revives a revocation whose `crl.pem` only the members had, because running nodes do not learn it. A model tester showed that; it has no test.
 
+On [400 machines](main-job-at-scale.md#kept-connections-on-400-machines), a new leader's first probes still took 494 ms, and the first placement gave four nodes almost 300 logs each. The latter may be a regression of the changes to placement.
+
 The [pause history](pause-history.md) showed no gain on [24 machines](device-allocation.md#results), and can delay the reaction to a freeze. It should go unless a noisier cluster shows one.
 
 The stalls that only the record of 0.5.0 admits are unexamined, apart from [an idle directory that stayed slow](bugs/background-starvation.md). `TCP_USER_TIMEOUT` is still unset.
