@@ -82,3 +82,40 @@ new 3  460/0.3 668/0.3 726/0.9 410/7.4 432/3.9 451/6.6 843/0.7 1327/0.9 444/4.7 
 | New 2 | 9.39 | 1.34 | 1.10 | 2.25 | 0.01 |
 | Old 3 | 9.21 | 1.41 | 1.06 | 2.23 | 0.01 |
 | New 3 | 9.85 | 1.49 | 1.16 | 2.46 | 0.02 |
+
+## Light with skew and other fault times, and 2,000 writers without faults
+
+These ran on another fresh 32-core host. No run failed, and every run reported 0 errors.
+
+```sh
+export INTERVAL_SECONDS=5
+journal/programs/profile-logs CHAINFS_HOME NEW_DIRECTORY --writers 60 --prefill staggered --block-size 128MiB \
+  --roll-interval 0s --warmup 25s --busy-writers 3 --busy-factor 10 --duration 30s --fault freeze@4s --fault kill@24s
+journal/programs/profile-logs CHAINFS_HOME NEW_DIRECTORY --writers 2000 --warmup 15s --duration 20s
+```
+
+### Light, with the freeze first
+
+| Run | p50 | p99 | p99.9 | Highest after the kill | After the freeze | Flushes/s | Chain changes | Blamed without a fault | Steal |
+|---|---|---|---|---|---|---|---|---|---|
+| Old 1 | 5.06 | 18.0 | 40.7 | 52 | 86 | 11,580 | 31 | 1 | 4.38, 8.4 |
+| New 1 | 2.01 | 6.5 | 13.0 | 43 | 46 | 13,083 | 34 | 0 | 0.28, 1.2 |
+| Old 2 | 1.94 | 7.5 | 21.8 | 41 | 561 | 13,117 | 29 | 0 | 0.03, 0.1 |
+| New 2 | 2.02 | 6.8 | 42.0 | 58 | 69 | 13,059 | 33 | 0 | 0.07, 0.1 |
+| Old 3 | 2.34 | 200 | 1,720 | 52 | 2,359 | 11,973 | 37 | 0 | 0.11, 0.4 |
+| New 3 | 1.84 | 5.9 | 10.2 | 42 | 51 | 13,263 | 30 | 0 | 0.00, 0.0 |
+
+No new run exceeded 100 ms. In both fault orders, the long stalls of the old runs without steal followed the first fault.
+
+### 2,000 writers without faults
+
+For lack of time, this followed only the first pair of Light runs. **One run each, with unequal steal, does not establish a difference.** Neither run changed a chain.
+
+| Run | p50 | p99 | p99.9 | Highest | Flushes/s | Steal | Device's MB/s and write time in ms for each 5 s |
+|---|---|---|---|---|---|---|---|
+| Old 1 | 29.4 | 350 | 438 | 586 | 100,339 | 1.77, 5.3 | 384/0.7 451/0.6 651/0.4 451/0.7 386/1.6 395/1.7 388/1.9 |
+| New 1 | 29.2 | 118 | 210 | 498 | 110,921 | 0.39, 1.7 | 412/0.5 562/0.2 552/0.2 455/0.7 385/2.8 416/0.9 797/0.4 |
+
+## Not measured
+
+The Large shape (1,000 nodes) was not part of these runs.
