@@ -67,3 +67,6 @@ A model that wrote none of them read every changed test from 3e688dd7 to df6ebda
 | `RestoreScenarioTest`, a recovery without a seal | It needs `--longest`, as intended, and still requires every byte. | |
 | Real-process tests | [Smaller caches, and clusters sized for two cores](ci-on-eight-cores.md) | Run them once with the default `it.core.count` before a release. |
 | All others | As strict, or stricter | |
+
+After the last change to elections, the tests of `metadata.log` and `metadata.server`, the changed tests, the static checks of their modules and the Python tests passed. No full run followed.
+The scripts of HANG-21 held on df6ebda8, and those of HANG-23 and 24 after that change. Those of HANG-20 were stopped after 330 s, without a result.

@@ -18,3 +18,6 @@ The simulator keeps one JVM, because its seeds already run on eight threads. No 
 | A JVM's first command exceeded its test's 180 s | All four JVMs created a class archive at once. | They share one installation. |
 | `check_mount.py` exceeded its 180 s | A load average of 55; it was still advancing. | None |
 | `FsckVerifyIT` saw no repair within 10 s, in a later full run | Each poll started a command, which took about 5 s at a load average of 80. | It first waits 10 s for the intact file, without a command. The verdict of `fsck` then has 10 s more. Nobody has checked this change. |
+
+With these changes, `.ci/run` took 61 minutes on df6ebda8, beside other work on about two cores. It was told to continue after failures, and `FsckVerifyIT` was its only one.
+The 8 cores are busy for most of that time. `GroupOperationsTest` leaves them idle for about three minutes.
