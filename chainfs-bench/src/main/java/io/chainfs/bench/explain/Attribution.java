@@ -54,13 +54,14 @@ final class Attribution {
         wait.removeInterval(flush.readyNanos(), flush.startNanos())
             + wait.removeOverlap(clientPauses, 0);
     explanation.addTime(Cause.CLIENT_PAUSE, weight * clientNanos);
+    // blocks has the final chains, so a chain change has waited for these members.
+    addStalls(wait, blocks, Stall.Cause.PAUSE, Cause.NODE_PAUSE, weight);
     for (BlockLocation block : blocks) {
       IntervalSet chainChanges = chainChangesByBlock.get(block.blockId());
       if (chainChanges != null) {
         explanation.addTime(Cause.CHAIN_CHANGE, weight * wait.removeOverlap(chainChanges, 0));
       }
     }
-    addStalls(wait, blocks, Stall.Cause.PAUSE, Cause.NODE_PAUSE, weight);
     addStalls(wait, blocks, Stall.Cause.DISK, Cause.DISK, weight);
     addStalls(wait, blocks, Stall.Cause.CREDIT, Cause.CREDIT, weight);
     explanation.addTime(

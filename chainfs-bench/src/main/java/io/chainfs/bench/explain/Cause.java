@@ -3,8 +3,8 @@ package io.chainfs.bench.explain;
 /** Why a flush waited. Where several causes overlap, the first one counts. */
 enum Cause {
   CLIENT_PAUSE,
-  CHAIN_CHANGE,
   NODE_PAUSE,
+  CHAIN_CHANGE,
   DISK,
   CREDIT,
   ROLL,

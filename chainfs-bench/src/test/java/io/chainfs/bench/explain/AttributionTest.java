@@ -41,8 +41,28 @@ class AttributionTest {
     Report report = attribution.getExplanation().createReport();
     assertThat(List.of("client_pause", "chain_change", "node_pause", "disk", "credit", "other"))
         .map(cause -> report.getNumber("/percent_by_cause/" + cause))
-        .containsExactly(10.0, 15.0, 20.0, 25.0, 12.0, 18.0);
-    assertThat(report.getNumber("/percent_by_node/member")).isEqualTo(57);
+        .containsExactly(10.0, 10.0, 25.0, 25.0, 12.0, 18.0);
+    assertThat(report.getNumber("/percent_by_node/member")).isEqualTo(62);
+  }
+
+  @Test
+  void chainChangeThatWaitsForPausedMemberNamesIt() {
+    Attribution attribution =
+        new Attribution(
+            new IntervalSet(),
+            List.of(createRecovery(1, 0, 100)),
+            Map.of(
+                "member",
+                createStalls(createStall(Stall.Cause.PAUSE, 0, 0, 90)),
+                "replaced",
+                createStalls(createStall(Stall.Cause.PAUSE, 0, 0, 100))));
+    SlowFlushes flushes = new SlowFlushes();
+    flushes.addFlush(new SlowFlushes.Flush(0, 0, 100, 10, 20, false));
+    attribution.addFile(flushes, BLOCKS);
+
+    Report report = attribution.getExplanation().createReport();
+    assertThat(report.getNumber("/percent_by_cause/chain_change")).isEqualTo(10);
+    assertThat(report.getNumber("/percent_by_node/member")).isEqualTo(90);
   }
 
   @Test
