@@ -94,7 +94,7 @@ final class ChaosRun {
     try (Workload workload =
         new Workload(
             options.workload, uri, options.clientSettings, runDirectory, recorder, errors)) {
-      workload.startClients();
+      workload.startClients(options.progressTimeout);
       long faultDeadline = System.nanoTime() + options.duration.toNanos();
       while (System.nanoTime() - faultDeadline < 0
           && !checker.hasViolations()

@@ -6,7 +6,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
@@ -29,6 +31,7 @@ final class CompetingWriters {
   private final WorkloadContext context;
   private final FilePool files;
   private final List<RecordingClient> clients = new ArrayList<>();
+  private final CountDownLatch firstTakeover = new CountDownLatch(1);
   private volatile @Nullable String currentPath;
 
   CompetingWriters(WorkloadContext context, FilePool files) throws IOException {
@@ -43,11 +46,17 @@ final class CompetingWriters {
     return Optional.ofNullable(currentPath);
   }
 
+  /** Returns at the latest at {@code deadline}, a {@link System#nanoTime} value. */
+  void awaitFirstTakeover(long deadline) throws InterruptedException {
+    firstTakeover.await(deadline - System.nanoTime(), TimeUnit.NANOSECONDS);
+  }
+
   void writeFile() throws InterruptedException {
     Lease lease = new Lease(clients.get(0), files.createFile(clients.get(0), "contended"));
     currentPath = lease.writer().getPath();
     for (int index = 0; index < TAKEOVERS_PER_FILE && !context.isStopping(); index++) {
       List<Lease> successors = preemptLease(lease);
+      firstTakeover.countDown();
       if (successors.size() != 1) {
         // A failed call may take effect later, which would make the order of leases ambiguous.
         successors.forEach(successor -> successor.writer().abandonFile());

@@ -6,6 +6,7 @@ import io.chainfs.bench.support.Tasks;
 import io.chainfs.client.ChainFsClient;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -43,7 +44,12 @@ public final class Workload implements AutoCloseable {
     files = new FilePool(context);
   }
 
-  public void startClients() throws IOException, InterruptedException {
+  /**
+   * Returns once the contended files, whose calls come last, have seen a takeover, or after waiting
+   * {@code timeout} for that. Otherwise a slow start could outlast all faults.
+   */
+  public void startClients(Duration timeout) throws IOException, InterruptedException {
+    List<CompetingWriters> writerGroups = new ArrayList<>();
     for (int index = 0; index < options.logWriterCount; index += LOG_WRITERS_PER_PACER) {
       startLogWriters(Math.min(LOG_WRITERS_PER_PACER, options.logWriterCount - index));
     }
@@ -56,6 +62,7 @@ public final class Workload implements AutoCloseable {
       CompetingWriters writers = new CompetingWriters(context, files);
       context.startLoop("competing-writers", MAX_CALL_DELAY_MILLIS, writers::writeFile);
       startFollower(writers::getCurrentPath);
+      writerGroups.add(writers);
     }
     for (int index = 0; index < options.readerCount; index++) {
       RecordingClient client = context.connectRecordingClient();
@@ -73,6 +80,10 @@ public final class Workload implements AutoCloseable {
       startNamespaceGroup(/* contentOperations= */ true);
     }
     context.establishConnections();
+    long deadline = System.nanoTime() + timeout.toNanos();
+    for (CompetingWriters writers : writerGroups) {
+      writers.awaitFirstTakeover(deadline);
+    }
   }
 
   /**
