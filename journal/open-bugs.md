@@ -14,9 +14,6 @@ The README's known issues list what users can meet. This page has the causes of 
 | `admin status` omits bytes that only a snapshot has lost | Only `fsck` scans snapshots. |
 | Before the finalization, several fixes are partial | A mount truncates in two mutations, S3 deletes open logs permanently, a connector's deletion is decided just before its commit, and a deletion can revive a revoked handle. Without a trash, connectors delete open files. A sync and `tail -F` miss that a public directory has become private, and a multipart completion recreates such a directory as public. |
 
-A model tester found two bugs in the deferred deletions of `sync`, which have expected failures in `SyncIT`. The scheduler takes any failed file with an edit count for the target of a `concat`, so a reopened log blocks the deletions that would free its quota; that is a regression.
-And it marks a target only after opening it. Marking earlier would let every unreadable file block them. Both need the source to say which file absorbed a deleted one. The deferral stays, because the stall is reported and loses nothing.
-
 A restore revives a revocation whose `crl.pem` only the members had, because running nodes do not learn it. A model tester showed that; it has no test.
 
 On [400 machines](main-job-at-scale.md#kept-connections-on-400-machines), a new leader's first probes still took 494 ms, and the first placement gave four nodes almost 300 logs each. The latter may be a regression of the changes to placement.
@@ -35,7 +32,7 @@ The stalls that only the record of 0.5.0 admits are unexamined, apart from [an i
 - The restore of an old backup sets the slewed clock back, which delays the expiry of all later files with explicit times. A primary whose clock is behind may make a mirror omit new files. A single sync may leave a read-only directory's mode widened.
 - Flink's restore misses a target whose directory is in the trash.
 - A copy out of a private bucket gets no access limit. As with `cp`, only the file's own mode counts.
-- Renaming a `concat`'s target while its job is queued may release the mirror's deletions early. A multipart completion also recreates public ancestors as private.
+- A multipart completion also recreates public ancestors as private.
 - `core/run-core-load.py` reported 12 violations of W3 on df6ebda8. The five that it printed are extra `close` events. Its checker may predate the deferred `close` of suspended files; that is unresolved.
 - `MemoryBudgets.BYTES_PER_SHARD` did not grow with the journal's batches.
 - With TLS, administrators cannot abort other users' uploads.

@@ -2,17 +2,17 @@
 
 - **Found by** a model's review, and shown on two real clusters. A quota kept the target's copy short, and `sync --delete` moved the copies of the sources to the trash.
 - **Cause.** A source of a concat has no original any more, like a deleted file, and its job ran independently of the target's.
-- **Fix.** `DeferredDeletions` holds the copy of an absent path until the watch has passed the lookup and every earlier job has finished. A single sync deletes last.
-  A failing path holds the deletions only if its original has an edit count, as every target of a concat has, or during an outage.
-- **Tests.** `SyncIT.keepsTheSourcesOfAConcatUntilItsTargetIsCopied` failed before. `failureOfAnotherFileDelaysNoDeletion` guards the exception.
-- **Cost.** A follower deletes at least one poll of its watch later, and after running copies of large files. The lag includes that wait. Not timed.
+- **Fix.** From level 6, a concat stores a `ConcatRecord` for each source: the target's ID and the range. `FindConcatTargets` follows these records to the file that has the bytes now, also in a snapshot.
+  A copy without an original stays until the target's copy has a tag of that file and reaches the end of the range. If another entry needs its path, it gets a temporary name.
+- **Tests.** Three expected failures of `SyncIT` now pass. `pendingConcatDelaysNoOtherDeletion`, `ConcatTargetTest` and `SyncModelIT.mirrorKeepsConcatenatedBytes` are new.
+- **Cost.** One row per source, until its first block is freed, and one more call before a copy without an original is deleted or replaced. Not timed.
+  A quota must have room for both copies, as it must for the trash.
+- **Limits.** Both clusters need level 6. Bytes are followed through 64 successive concats, which bounds the query and a block's list of IDs.
 
 | Option | Result |
 |---|---|
+| Hold every deletion until the earlier jobs have finished, and while a file with an edit count fails | Built first, and removed. A model tester showed both of its errors: a reopened log blocked the deletions that would free its quota, and a target that could not be opened blocked none. A replaced copy had no protection. |
 | Pair the `delete` and `close` events of one command | Rejected. A single sync, and a follower's first scan, have no events of an earlier concat. |
 | Let every failure hold the deletions | Rejected. One unreadable file would let the mirror grow for ever. |
-| Defer replacements too | Not built. A rotated log's successor would be unmirrored behind any large or failing copy, which risks more bytes than the bug does. |
-| Give a replaced copy a temporary name meanwhile | Not built. Every replaced file would enter the trash under that name, where `trash restore PATH` misses it. |
-
-**Open.** A copy whose path another entry has taken goes to the trash at once: `keepsTheSourceOfAConcatWhosePathHasANewFile` is an expected failure.
-So can that of a file which was both created and concatenated during one single sync. An exact fix needs the source to record where a concatenated ID has gone.
+| Expire the records after a time | Rejected. A sync from cron may come later, and the block's removal needs no queue. |
+| Store the original's first block ID in the copy | Rejected. A block names only its live file, so a snapshot could not answer. |

@@ -16,6 +16,12 @@ public final class Limits {
   public static final int MAX_OPEN_BLOCKS_PER_FILE = 16;
   public static final int MAX_CONCAT_SOURCES = 4096;
 
+  /** The most file IDs in one {@code FindConcatTargets}. */
+  public static final int MAX_CONCAT_LOOKUPS = 256;
+
+  /** The most successive concats through which {@code FindConcatTargets} follows a file's bytes. */
+  public static final int MAX_CONCAT_DEPTH = 64;
+
   /** The most blocks that one truncate frees or one concat moves. */
   public static final int MAX_EDITED_BLOCKS = 16_384;
 

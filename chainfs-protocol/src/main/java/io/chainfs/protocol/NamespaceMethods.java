@@ -11,6 +11,8 @@ import io.chainfs.protocol.message.DeleteRequest;
 import io.chainfs.protocol.message.DiscardRequest;
 import io.chainfs.protocol.message.Empty;
 import io.chainfs.protocol.message.FileInfo;
+import io.chainfs.protocol.message.FindConcatTargetsRequest;
+import io.chainfs.protocol.message.FindConcatTargetsResponse;
 import io.chainfs.protocol.message.GetUsageRequest;
 import io.chainfs.protocol.message.ListDirectoryRequest;
 import io.chainfs.protocol.message.ListDirectoryResponse;
@@ -115,6 +117,17 @@ public final class NamespaceMethods {
       new RpcMethod<>(120, "Truncate", Role.USER, TruncateRequest.parser(), Empty.parser());
   public static final RpcMethod<ConcatRequest, Empty> CONCAT =
       new RpcMethod<>(121, "Concat", Role.USER, ConcatRequest.parser(), Empty.parser());
+
+  /** Knows the concats since feature level 6. */
+  public static final RpcMethod<FindConcatTargetsRequest, FindConcatTargetsResponse>
+      FIND_CONCAT_TARGETS =
+          new RpcMethod<>(
+              128,
+              "FindConcatTargets",
+              Role.USER,
+              FindConcatTargetsRequest.parser(),
+              FindConcatTargetsResponse.parser());
+
   public static final RpcMethod<GetUsageRequest, UsageInfo> GET_USAGE =
       new RpcMethod<>(122, "GetUsage", Role.USER, GetUsageRequest.parser(), UsageInfo.parser());
   public static final RpcMethod<SetQuotaRequest, Empty> SET_QUOTA =

@@ -91,7 +91,11 @@ final class Destination {
 
   /** Includes the flushed bytes of an open copy. */
   long getLength(FileStatus copy) throws IOException {
-    return copy.open() ? client.getStatus(copy.path()).length() : copy.length();
+    FileStatus current = copy.open() ? client.getStatus(copy.path()) : copy;
+    if (current.fileId() != copy.fileId()) {
+      throw FileCopy.createConflictError(copy.path());
+    }
+    return current.length();
   }
 
   void deleteEntry(FileStatus copy) throws IOException {

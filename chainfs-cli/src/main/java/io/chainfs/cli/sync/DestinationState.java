@@ -1,6 +1,7 @@
 package io.chainfs.cli.sync;
 
 import io.chainfs.cli.client.RemotePath;
+import io.chainfs.client.ChainFsClient;
 import io.chainfs.client.FileStatus;
 import io.chainfs.client.RetentionPolicy;
 import io.chainfs.client.error.PathNotFoundException;
@@ -33,13 +34,19 @@ final class DestinationState {
   /** Call this before each scan. */
   void refreshState() throws IOException {
     cachedPolicies.clear();
+    storesOriginIds = hasOriginFeatures(root.client());
+  }
+
+  /** Returns whether a cluster stores origin IDs and records concats. */
+  static boolean hasOriginFeatures(ChainFsClient client) throws IOException {
     try {
-      root.client().checkFeatureLevel(ORIGIN_ID_FEATURE_LEVEL);
-      storesOriginIds = true;
+      client.checkFeatureLevel(ORIGIN_ID_FEATURE_LEVEL);
+      return true;
     } catch (ChainFsException e) {
       if (e.getCode() != ErrorCode.UNSUPPORTED_VERSION) {
         throw e;
       }
+      return false;
     }
   }
 

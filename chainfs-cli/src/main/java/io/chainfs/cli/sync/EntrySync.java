@@ -56,7 +56,6 @@ final class EntrySync {
       SourceHistory history,
       DestinationState destinationState,
       DirectoryDeletions deletions,
-      DeferredDeletions deferredDeletions,
       JobScheduler scheduler,
       OpenLogs logs,
       Set<ChainFsOutputStream> openOutputs,
@@ -144,12 +143,6 @@ final class EntrySync {
     FileStatus copy = findStatus(copyPath);
     FileStatus original = findStatus(sourcePath);
     originalAbsent = original == null;
-    if (original != null || copy == null) {
-      context
-          .scheduler()
-          .addChange(job.path(), context.deferredDeletions().getChangeNanos(job.path()));
-      context.deferredDeletions().removeDeletion(job.path());
-    }
     Optional<FileCopy> log = context.logs().findCopy(job.path());
     if (log.isPresent()) {
       if (original != null && copy != null && log.get().isCurrentCopy(original, copy)) {
@@ -165,26 +158,13 @@ final class EntrySync {
     } else if (original == null) {
       history.checkUnchanged();
       if (copy != null && isDeletable(copy)) {
-        deleteAbsentEntry(copy);
+        deleteCopy(copy, /* replaced= */ false);
       }
     } else if (original.directory()) {
       syncDirectory(original, copy);
     } else {
       syncFile(original, copy);
     }
-  }
-
-  private void deleteAbsentEntry(FileStatus copy) throws IOException {
-    long changeNanos = context.scheduler().getChangeNanos(job.path());
-    // The snapshot of a rollback keeps every byte.
-    if (options.dryRun
-        || context.rollback()
-        || context.deferredDeletions().requestDeletion(job.path(), copy, changeNanos)) {
-      deleteCopy(copy);
-    } else if (!renames.moveEntry(copy)) {
-      return;
-    }
-    context.deferredDeletions().removeDeletion(job.path());
   }
 
   private boolean isDeletable(FileStatus copy) {
@@ -212,7 +192,7 @@ final class EntrySync {
     if (absent) {
       history.checkUnchanged();
       if (copy != null) {
-        deleteCopy(copy);
+        deleteCopy(copy, /* replaced= */ true);
       }
       if (!options.dryRun) {
         destination.createDirectory(copyPath.path());
@@ -306,12 +286,12 @@ final class EntrySync {
       if (!options.delete) {
         throw createDirectoryReplacementError(copyPath.path());
       }
-      deleteCopy(copy);
+      deleteCopy(copy, /* replaced= */ true);
       copy = null;
     } else if (copy != null
         && !options.dryRun
         && history.getOriginalId(copy) != original.liveFileId()
-        && renames.moveFile(copy)) {
+        && renames.preserveFile(copy)) {
       context.scheduler().submitAfter(FREED_PATH_DELAY, getRemainingJob(job.pool()));
       return;
     } else if (copy != null && copy.open() && !options.dryRun) {
@@ -349,9 +329,6 @@ final class EntrySync {
     long openNanos = System.nanoTime();
     ChainFsInputStream input = FileCopy.openVersion(sourcePath.client(), original);
     objectHeaders = ChainFsObjects.getHeaders(input);
-    if (ChainFsObjects.getFile(input).getEditCount() > 0) {
-      context.scheduler().markPossibleConcatTarget(job.path());
-    }
     boolean inputTransferred = false;
     try {
       long knownLength =
@@ -539,11 +516,11 @@ final class EntrySync {
             .formatted(sourcePath, length, replicatedLength));
   }
 
-  private void deleteCopy(FileStatus copy) throws IOException {
+  private void deleteCopy(FileStatus copy, boolean replaced) throws IOException {
     if (options.dryRun) {
       context.report().recordChange(Change.DELETE, copyPath);
     } else {
-      renames.removeEntry(copy);
+      renames.removeEntry(copy, replaced);
     }
   }
 

@@ -11,7 +11,6 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.time.Duration;
-import java.util.Collections;
 import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -47,6 +46,10 @@ final class JobScheduler implements Closeable {
           ErrorCode.STALE_STAMP);
 
   private static final int MAX_CONFLICT_COUNT = 8;
+
+  /** The deferral of a job can repeat if its target is renamed or concatenated meanwhile. */
+  private static final int MAX_DEFERRAL_COUNT = 4;
+
   private static final Duration MIN_RETRY_DELAY = Duration.ofMillis(50);
   private static final Duration MAX_RETRY_DELAY = Duration.ofSeconds(5);
 
@@ -70,7 +73,7 @@ final class JobScheduler implements Closeable {
   private final NavigableMap<String, CompletableFuture<Void>> lastCompletions = new TreeMap<>();
   private final Map<String, Integer> failureCounts = new HashMap<>();
   private final Set<String> reportedPaths = new HashSet<>();
-  private final Set<String> possibleTargetPaths = new HashSet<>();
+  private final Map<String, PendingConcatException> deferredPaths = new TreeMap<>();
   private @Nullable Throwable fatalError;
   private boolean closed;
 
@@ -158,23 +161,30 @@ final class JobScheduler implements Closeable {
         .orElse(Job.NO_CHANGE);
   }
 
-  /** Records that the running job of {@code path} may have bytes of other files to copy. */
-  synchronized void markPossibleConcatTarget(String path) {
-    possibleTargetPaths.add(path);
+  /**
+   * Without {@code unlimitedRetries}, repeats the jobs that wait for a concat's target, after a job
+   * of that target. Reports those that still wait.
+   */
+  void finishDeferredJobs() throws IOException {
+    for (int round = 0; round < MAX_DEFERRAL_COUNT; round++) {
+      List<String> paths = submitConcatTargets();
+      awaitIdle();
+      paths.forEach(path -> submit(new Job(path, Job.Pool.SCAN, Job.NO_CHANGE)));
+      awaitIdle();
+    }
+    synchronized (this) {
+      deferredPaths.forEach(this::reportFailure);
+    }
   }
 
-  /**
-   * Returns a time before which the target of each concat that has a job is copied. Other files'
-   * lasting failures do not count.
-   */
-  synchronized long findOldestConcatNanos() {
-    return Collections.disjoint(reportedPaths, possibleTargetPaths)
-        ? unfinishedTasks.stream()
-            .filter(task -> !reportedPaths.contains(task.job.path()))
-            .mapToLong(task -> task.job.changeNanos())
-            .min()
-            .orElse(Job.NO_CHANGE)
-        : Job.UNKNOWN_CHANGE;
+  /** Returns the deferred paths. */
+  private synchronized List<String> submitConcatTargets() {
+    for (PendingConcatException deferral : List.copyOf(deferredPaths.values())) {
+      if (deferral.targetPath != null && !reportedPaths.contains(deferral.targetPath)) {
+        submit(new Job(deferral.targetPath, Job.Pool.SCAN, Job.NO_CHANGE));
+      }
+    }
+    return List.copyOf(deferredPaths.keySet());
   }
 
   /** Returns the number of paths that have not succeeded since their reported error. */
@@ -233,10 +243,10 @@ final class JobScheduler implements Closeable {
       failure = e;
     }
     synchronized (this) {
+      deferredPaths.remove(job.path());
       if (failure == null) {
         failureCounts.remove(job.path());
         reportedPaths.remove(job.path());
-        possibleTargetPaths.remove(job.path());
       } else if (!closed) {
         handleFailure(task.job, failure);
       }
@@ -250,6 +260,12 @@ final class JobScheduler implements Closeable {
     completion.complete(null);
   }
 
+  private void reportFailure(String path, IOException error) {
+    if (reportedPaths.add(path)) {
+      errorReporter.accept(error);
+    }
+  }
+
   private void handleFailure(Job job, Throwable failure) {
     ErrorCode code = failure instanceof ChainFsException error ? error.getCode() : null;
     boolean outage = failure instanceof UnavailableException && code != ErrorCode.BLOCK_UNAVAILABLE;
@@ -259,14 +275,16 @@ final class JobScheduler implements Closeable {
       fatalError = fatalError == null ? failure : fatalError;
       return;
     }
-    if (outage) {
-      possibleTargetPaths.add(job.path());
+    if (error instanceof PendingConcatException deferral && !unlimitedRetries) {
+      deferredPaths.put(job.path(), deferral);
+      return;
     }
     int failureCount = failureCounts.merge(job.path(), 1, Integer::sum);
     boolean transientConflict =
         code != null && CONFLICT_CODES.contains(code) && failureCount < MAX_CONFLICT_COUNT;
-    if (!transientConflict && reportedPaths.add(job.path())) {
-      errorReporter.accept(error);
+    // The target's own job reports why a concat is pending.
+    if (!transientConflict && !(error instanceof PendingConcatException)) {
+      reportFailure(job.path(), error);
     }
     if (transientConflict || unlimitedRetries) {
       Duration backoff = MIN_RETRY_DELAY.multipliedBy(1L << Math.min(failureCount, 16));

@@ -1,5 +1,7 @@
 package io.chainfs.cli.sync;
 
+import static java.util.Objects.requireNonNull;
+
 import io.chainfs.cli.client.RemotePath;
 import io.chainfs.cli.support.IoConsumer;
 import io.chainfs.cli.sync.SourceHistory.Version;
@@ -8,15 +10,19 @@ import io.chainfs.client.FileStatus;
 import io.chainfs.client.LengthMode;
 import io.chainfs.client.error.PathNotFoundException;
 import io.chainfs.protocol.ChainFsException;
+import io.chainfs.protocol.Limits;
+import io.chainfs.protocol.message.ConcatTarget;
 import io.chainfs.protocol.message.FileInfo;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -24,12 +30,12 @@ import org.slf4j.LoggerFactory;
 /**
  * Keeps the copy of a renamed file. Before a copy is deleted or replaced, the source is asked for
  * the present path of its original, and the copy moves there. A rename's event only starts that
- * earlier. A moved copy is not trusted: the job of its new path verifies it.
+ * earlier. A moved copy is not trusted: the job of its new path verifies it. The copy of a concat's
+ * source stays until that of the target has its bytes.
  */
 record RenameSync(EntrySync.Context context, Destination destination, Job job) {
   private static final Logger LOGGER = LoggerFactory.getLogger(RenameSync.class);
   private static final String TEMPORARY_PREFIX = ".chainfs-sync-";
-  private static final int MAX_LOOKUP_COUNT = 256;
 
   /** {@code path} is the relative path that the original of {@code copy} has now. */
   private record Move(FileStatus copy, String path, Version original) {}
@@ -61,7 +67,7 @@ record RenameSync(EntrySync.Context context, Destination destination, Job job) {
 
   /** Returns whether the file {@code copy} has moved to the present path of its original. */
   boolean moveFile(FileStatus copy) throws IOException {
-    for (Move move : findMoves(List.of(copy))) {
+    for (Move move : findMoves(List.of(copy), findOriginals(List.of(copy)))) {
       if (moveCopy(move)) {
         return true;
       }
@@ -69,26 +75,41 @@ record RenameSync(EntrySync.Context context, Destination destination, Job job) {
     return false;
   }
 
-  /** Moves each file of {@code copy} that has an original. Returns whether the path is free. */
-  boolean moveEntry(FileStatus copy) throws IOException {
-    if (copy.directory()) {
-      visitMoves(copy, null, this::moveCopy);
+  /** Returns whether the file {@code copy} has left its path, because the source has its bytes. */
+  boolean preserveFile(FileStatus copy) throws IOException {
+    Map<Long, FileInfo> originals = findOriginals(List.of(copy));
+    List<Move> moves = findMoves(List.of(copy), originals);
+    if (!moves.isEmpty()) {
+      return moveCopy(moves.get(0));
+    }
+    if (findPendingConcat(List.of(copy), originals) == null) {
       return false;
     }
-    return moveFile(copy);
+    submitJob(renameToTemporaryPath(copy));
+    return true;
   }
 
-  /** Frees the path of {@code copy}. Only what has no original in the source goes to the trash. */
-  void removeEntry(FileStatus copy) throws IOException {
-    if (copy.directory()) {
-      try (DirectoryDeletions.Deletion deletion = context.deletions().startDeletion(copy.path())) {
-        visitMoves(copy, null, this::moveCopy);
+  /**
+   * Frees the path of {@code copy}. Only what the source lacks goes to the trash.
+   *
+   * @param replaced whether another entry needs the path
+   * @throws PendingConcatException only if none does
+   */
+  void removeEntry(FileStatus copy, boolean replaced) throws IOException {
+    try (DirectoryDeletions.Deletion deletion = context.deletions().startDeletion(copy.path())) {
+      AtomicBoolean moved = new AtomicBoolean();
+      PendingConcatException pending = visitMoves(copy, null, move -> moved.set(moveCopy(move)));
+      if (moved.get() && !copy.directory()) {
+        return;
+      }
+      if (pending == null) {
         context.history().checkUnchanged();
         deletion.finishDeletion(() -> deleteEntry(copy));
+      } else if (replaced) {
+        submitJob(renameToTemporaryPath(copy));
+      } else {
+        throw pending;
       }
-    } else if (!moveFile(copy)) {
-      context.history().checkUnchanged();
-      deleteEntry(copy);
     }
   }
 
@@ -105,17 +126,30 @@ record RenameSync(EntrySync.Context context, Destination destination, Job job) {
     return true;
   }
 
-  /** {@code renamedPath} is where an event has moved {@code root}, if one has. */
-  private void visitMoves(FileStatus root, @Nullable String renamedPath, IoConsumer<Move> visitor)
-      throws IOException {
+  /**
+   * Returns why a file of {@code root} must stay although it has no original, or null.
+   *
+   * @param renamedPath where an event has moved {@code root}, if one has
+   */
+  private @Nullable PendingConcatException visitMoves(
+      FileStatus root, @Nullable String renamedPath, IoConsumer<Move> visitor) throws IOException {
     List<FileStatus> copies = new ArrayList<>();
+    AtomicReference<@Nullable PendingConcatException> pending = new AtomicReference<>();
+    IoConsumer<List<FileStatus>> batchVisitor =
+        batch -> {
+          Map<Long, FileInfo> originals = visitBatch(root, renamedPath, batch, visitor);
+          if (renamedPath == null && pending.get() == null) {
+            pending.set(findPendingConcat(batch, originals));
+          }
+          batch.clear();
+        };
     IoConsumer<FileStatus> collector =
         copy -> {
           if (!copy.directory()) {
             copies.add(copy);
           }
-          if (copies.size() == MAX_LOOKUP_COUNT) {
-            visitBatch(root, renamedPath, copies, visitor);
+          if (copies.size() == Limits.MAX_CONCAT_LOOKUPS) {
+            batchVisitor.accept(copies);
           }
         };
     if (root.directory()) {
@@ -124,11 +158,12 @@ record RenameSync(EntrySync.Context context, Destination destination, Job job) {
     } else {
       copies.add(root);
     }
-    visitBatch(root, renamedPath, copies, visitor);
+    batchVisitor.accept(copies);
+    return pending.get();
   }
 
-  /** Clears {@code copies}. */
-  private void visitBatch(
+  /** Returns the originals of {@code copies}. */
+  private Map<Long, FileInfo> visitBatch(
       FileStatus root,
       @Nullable String renamedPath,
       List<FileStatus> copies,
@@ -136,7 +171,8 @@ record RenameSync(EntrySync.Context context, Destination destination, Job job) {
       throws IOException {
     Set<Long> movedIds = new HashSet<>();
     try {
-      for (Move move : findMoves(copies)) {
+      Map<Long, FileInfo> originals = findOriginals(copies);
+      for (Move move : findMoves(copies, originals)) {
         visitor.accept(move);
         movedIds.add(move.copy().fileId());
       }
@@ -150,31 +186,87 @@ record RenameSync(EntrySync.Context context, Destination destination, Job job) {
           }
         }
       }
+      return originals;
     } catch (PathNotFoundException e) {
       // A walk would ignore this error, and its directory would be deleted with the copy.
       throw FileCopy.createConflictError(root.path());
     }
-    copies.clear();
+  }
+
+  /** Returns the originals that exist, by the file IDs of their copies. */
+  private Map<Long, FileInfo> findOriginals(List<FileStatus> copies) throws IOException {
+    Map<Long, FileInfo> originalsByCopyId = new HashMap<>();
+    // The snapshot of a rollback keeps every byte, and a moved file could come under another
+    // retention policy.
+    if (!context.rollback()) {
+      List<Long> originalIds = copies.stream().map(this::getOriginalId).toList();
+      Map<Long, FileInfo> originals = context.history().findOriginals(originalIds);
+      for (int index = 0; index < copies.size(); index++) {
+        FileInfo original = originals.get(originalIds.get(index));
+        if (original != null) {
+          originalsByCopyId.put(copies.get(index).fileId(), original);
+        }
+      }
+    }
+    return originalsByCopyId;
   }
 
   /** Omits the copies whose originals are unknown, outside the tree, or at the same path. */
-  private List<Move> findMoves(List<FileStatus> copies) throws IOException {
-    if (context.rollback()) {
-      // The snapshot keeps every byte, and a moved file could come under another retention policy.
-      return List.of();
-    }
-    List<Long> originalIds = copies.stream().map(this::getOriginalId).toList();
-    Map<Long, FileInfo> originals = context.history().findOriginals(originalIds);
+  private List<Move> findMoves(List<FileStatus> copies, Map<Long, FileInfo> originals) {
     List<Move> moves = new ArrayList<>();
-    for (int index = 0; index < copies.size(); index++) {
-      FileInfo original = originals.get(originalIds.get(index));
+    for (FileStatus copy : copies) {
+      FileInfo original = originals.get(copy.fileId());
       String path = original == null ? "" : context.getRelativePath(original.getPath());
-      if (original != null && !path.isEmpty() && !path.equals(getPath(copies.get(index)))) {
-        Version version = new Version(originalIds.get(index), original.getTruncationCount());
-        moves.add(new Move(copies.get(index), path, version));
+      if (original != null && !path.isEmpty() && !path.equals(getPath(copy))) {
+        moves.add(new Move(copy, path, new Version(original)));
       }
     }
     return moves;
+  }
+
+  /**
+   * Returns null if the mirror has the bytes that concats have taken from the originals of {@code
+   * copies}. This follows the lookup of {@code originals}, so it knows why each other one is
+   * absent.
+   */
+  private @Nullable PendingConcatException findPendingConcat(
+      List<FileStatus> copies, Map<Long, FileInfo> originals) throws IOException {
+    Map<Long, FileStatus> orphans = new HashMap<>();
+    for (FileStatus copy : copies) {
+      long originalId = getOriginalId(copy);
+      if (originalId != 0 && !originals.containsKey(copy.fileId()) && !context.rollback()) {
+        orphans.put(originalId, copy);
+      }
+    }
+    try {
+      for (ConcatTarget target :
+          context.history().findConcatTargets(List.copyOf(orphans.keySet()))) {
+        String path = target.hasFile() ? context.getRelativePath(target.getFile().getPath()) : null;
+        if (path == null || !isMirrored(target, path)) {
+          return new PendingConcatException(
+              requireNonNull(orphans.get(target.getSourceFileId())).path(), path);
+        }
+      }
+      return null;
+    } catch (PathNotFoundException e) {
+      // A walk would ignore this error.
+      throw FileCopy.createConflictError(copies.get(0).path());
+    }
+  }
+
+  /** Also returns true if the destination's retention policy excludes {@code target}. */
+  private boolean isMirrored(ConcatTarget target, String path) throws IOException {
+    RemotePath copyPath = context.destinationRoot().resolve(path);
+    Version version = new Version(target.getFile());
+    FileStatus copy = EntrySync.findStatus(copyPath);
+    if (copy != null) {
+      return context.history().isCopyOf(copy, version)
+          && destination.getLength(copy) >= target.getEndOffset();
+    }
+    FileStatus original = EntrySync.findStatus(context.sourceRoot().resolve(path));
+    return original != null
+        && original.liveFileId() == version.fileId()
+        && context.destinationState().isExpired(copyPath, original);
   }
 
   /** Returns 0 if the original is unknown. */
@@ -252,20 +344,24 @@ record RenameSync(EntrySync.Context context, Destination destination, Job job) {
     if (obstacle.directory() && !context.options().delete) {
       throw EntrySync.createDirectoryReplacementError(obstacle.path());
     }
-    String path = getPath(obstacle);
     try (DirectoryDeletions.Deletion deletion =
         context.deletions().startDeletion(obstacle.path())) {
       AtomicBoolean needed = new AtomicBoolean();
-      visitMoves(obstacle, null, other -> needed.set(true));
+      PendingConcatException pending = visitMoves(obstacle, null, other -> needed.set(true));
       context.history().checkUnchanged();
-      if (!needed.get()) {
+      if (!needed.get() && pending == null) {
         deletion.finishDeletion(() -> deleteEntry(obstacle));
         return null;
       }
     }
+    return renameToTemporaryPath(obstacle);
+  }
+
+  private String renameToTemporaryPath(FileStatus copy) throws IOException {
+    String path = getPath(copy);
     String temporaryPath =
-        path.substring(0, path.lastIndexOf('/') + 1) + TEMPORARY_PREFIX + obstacle.fileId();
-    renameEntry(obstacle, context.destinationRoot().resolve(temporaryPath));
+        path.substring(0, path.lastIndexOf('/') + 1) + TEMPORARY_PREFIX + copy.fileId();
+    renameEntry(copy, context.destinationRoot().resolve(temporaryPath));
     return temporaryPath;
   }
 

@@ -6,7 +6,10 @@ import io.chainfs.cli.client.RemotePath;
 import io.chainfs.client.FileHandle;
 import io.chainfs.client.FileStatus;
 import io.chainfs.client.LengthMode;
+import io.chainfs.protocol.NamespaceMethods;
+import io.chainfs.protocol.message.ConcatTarget;
 import io.chainfs.protocol.message.FileInfo;
+import io.chainfs.protocol.message.FindConcatTargetsRequest;
 import java.io.IOException;
 import java.nio.file.NotDirectoryException;
 import java.util.HashMap;
@@ -34,6 +37,10 @@ final class SourceHistory {
   record Version(long fileId, long truncationCount) {
     Version(FileStatus original) {
       this(original.liveFileId(), original.truncationCount());
+    }
+
+    Version(FileInfo original) {
+      this(getLiveFileId(original), original.getTruncationCount());
     }
   }
 
@@ -135,9 +142,29 @@ final class SourceHistory {
             .toList();
     Map<Long, FileInfo> originals = new HashMap<>();
     for (FileInfo file : copiedRoot.client().getObjects().findFiles(handles)) {
-      originals.put(file.getLiveFileId() == 0 ? file.getFileId() : file.getLiveFileId(), file);
+      originals.put(getLiveFileId(file), file);
     }
     return originals;
+  }
+
+  /** Returns the files of the tree to which concats have moved the bytes of these. */
+  List<ConcatTarget> findConcatTargets(List<Long> liveFileIds) throws IOException {
+    return (liveFileIds.isEmpty() || !DestinationState.hasOriginFeatures(copiedRoot.client()))
+        ? List.of()
+        : copiedRoot
+            .client()
+            .getAdmin()
+            .callLeader(
+                NamespaceMethods.FIND_CONCAT_TARGETS,
+                FindConcatTargetsRequest.newBuilder()
+                    .setPath(copiedRoot.path())
+                    .addAllFileIds(liveFileIds)
+                    .build())
+            .getTargetsList();
+  }
+
+  private static long getLiveFileId(FileInfo file) {
+    return file.getLiveFileId() == 0 ? file.getFileId() : file.getLiveFileId();
   }
 
   /** Refuses a destination that mirrors another history, unless an operator has named this one. */

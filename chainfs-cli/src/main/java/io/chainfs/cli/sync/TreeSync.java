@@ -58,7 +58,6 @@ class TreeSync implements Closeable {
   private final JobScheduler scheduler;
   private final OpenLogs logs;
   private final DestinationState destinationState;
-  private final DeferredDeletions deferredDeletions = new DeferredDeletions();
   private final Set<ChainFsOutputStream> openOutputs = ConcurrentHashMap.newKeySet();
   private volatile EntrySync.@Nullable Context context;
 
@@ -99,8 +98,7 @@ class TreeSync implements Closeable {
     if (!options.dryRun && !start.watchCursor().isEmpty()) {
       syncEvents(start);
     }
-    releaseDeletions(System.nanoTime());
-    scheduler.awaitIdle();
+    scheduler.finishDeferredJobs();
   }
 
   /** A rename can move an entry from the unlisted to the listed part. */
@@ -147,7 +145,6 @@ class TreeSync implements Closeable {
           while (true) {
             checkpoint = pollEvents(watch, checkpoint);
             cursor = watch.getCursor();
-            releaseDeletions(watchedNanos);
             scheduler.throwFatalError();
             long nowNanos = System.nanoTime();
             // While the destination is down, this also stops the events from becoming jobs.
@@ -194,26 +191,13 @@ class TreeSync implements Closeable {
    * in the destination, and infinity before there is one.
    */
   double getLagSeconds() {
-    // Changes pass from the watch to the jobs, and in both directions between those and the rest.
-    long oldestNanos = Math.min(watchedNanos, findOldestChangeOutsideJobs());
+    // Changes pass from the watch and the logs to the jobs, and from the jobs to the logs.
+    long oldestNanos = Math.min(watchedNanos, logs.findOldestChangeNanos());
     oldestNanos = Math.min(oldestNanos, scheduler.findOldestChangeNanos());
-    oldestNanos = Math.min(oldestNanos, findOldestChangeOutsideJobs());
+    oldestNanos = Math.min(oldestNanos, logs.findOldestChangeNanos());
     return oldestNanos == Job.UNKNOWN_CHANGE
         ? Double.POSITIVE_INFINITY
         : (System.nanoTime() - oldestNanos) / 1e9;
-  }
-
-  private long findOldestChangeOutsideJobs() {
-    return Math.min(logs.findOldestChangeNanos(), deferredDeletions.findOldestChangeNanos());
-  }
-
-  /** Every concat before {@code submittedNanos} must have got a job. */
-  private void releaseDeletions(long submittedNanos) {
-    if (!deferredDeletions.isEmpty()) {
-      deferredDeletions
-          .releaseDeletions(Math.min(submittedNanos, scheduler.findOldestConcatNanos()))
-          .forEach(scheduler::submit);
-    }
   }
 
   int getOpenLogCount() {
@@ -264,7 +248,6 @@ class TreeSync implements Closeable {
             history,
             destinationState,
             new DirectoryDeletions(),
-            deferredDeletions,
             scheduler,
             logs,
             openOutputs,

@@ -107,6 +107,26 @@ final class RandomTree implements Closeable {
     }
   }
 
+  /** Sometimes creates a new file at the path of the concat's source. */
+  void concatFiles() throws IOException {
+    if (files.size() < 3) {
+      createFile();
+      return;
+    }
+    String path = selectElement(files.keySet());
+    Version version = files.remove(path);
+    String targetPath = selectElement(files.keySet());
+    Version target = files.get(targetPath);
+    closeFile(version);
+    closeFile(target);
+    steps.add("concat " + targetPath + " " + path);
+    client.concat(root + targetPath, List.of(root + path));
+    target.content += version.content;
+    if (random.nextBoolean()) {
+      createFile(path);
+    }
+  }
+
   private void createFile() throws IOException {
     createFile(selectFreePath());
   }

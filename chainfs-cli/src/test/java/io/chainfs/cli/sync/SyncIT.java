@@ -17,7 +17,6 @@ import io.chainfs.client.RangeChecksums;
 import io.chainfs.client.RetentionPolicy;
 import io.chainfs.protocol.message.ChangeObjectRequest;
 import io.chainfs.protocol.message.ObjectName;
-import io.chainfs.testing.ExpectedFailure;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
@@ -278,7 +277,6 @@ class SyncIT extends SyncTestBase {
   }
 
   @Test
-  @ExpectedFailure("the bytes of the concat")
   void keepsTheSourceOfAConcatWhosePathHasANewFile() throws IOException {
     concatIntoALimitedDirectory();
     writeFile(source, "part", "new");
@@ -288,10 +286,34 @@ class SyncIT extends SyncTestBase {
     assertThat(mirror.listDirectory(root))
         .as("the bytes of the concat")
         .anyMatch(copy -> !copy.directory() && copy.length() == "second".length());
+    assertThat(readFile(mirror, "part")).isEqualTo("new");
+
+    mirror.setQuota(root + "/limited", new Quota(/* maxBytes= */ null, /* maxEntries= */ null));
+    runSync("--delete");
+    assertTreesEqual();
   }
 
   @Test
-  @ExpectedFailure("the source of the concat")
+  void pendingConcatDelaysNoOtherDeletion() throws IOException {
+    writeFile(source, "removed", "removed");
+    concatIntoALimitedDirectory();
+    source.delete(root + "/removed");
+    source.rename(root + "/limited/all", root + "/limited/renamed");
+    source.getSnapshots().create(root, "concatenated");
+    writeFile(source, "later", "later");
+    source.concat(root + "/later", List.of(root + "/limited/renamed"));
+
+    assertThat(
+            runner.runCommand(createArguments("--delete", "--snapshot=concatenated")).errorOutput())
+        .contains(
+            "quota", "keeping " + root + "/part: a concat has moved its bytes to limited/renamed");
+
+    assertThat(describeTree(mirror, root))
+        .containsKeys("/part", "/parts/last")
+        .doesNotContainKey("/removed");
+  }
+
+  @Test
   void keepsTheSourceOfAConcatWhoseTargetGetsNoDirectory() throws IOException {
     writeFile(source, "limited/file", "first");
     writeFile(source, "part", "second");
@@ -306,7 +328,6 @@ class SyncIT extends SyncTestBase {
   }
 
   @Test
-  @ExpectedFailure("the copy that holds the quota")
   void failureOfAReopenedLogDelaysNoDeletion() throws IOException {
     writeFile(source, "removed", "removed");
     runSync();

@@ -19,15 +19,19 @@ import java.io.Writer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.stream.Collectors;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -56,16 +60,22 @@ class SyncModelIT {
 
   @Test
   void mirrorKeepsAndGetsEveryByte() throws IOException {
-    assertThat(findViolation(PlantedBug.NONE, SEED_COUNT)).isEmpty();
+    assertThat(findViolation(PlantedBug.NONE, SEED_COUNT, /* concats= */ false)).isEmpty();
+  }
+
+  @Test
+  void mirrorKeepsConcatenatedBytes() throws IOException {
+    assertThat(findViolation(PlantedBug.NONE, SEED_COUNT, /* concats= */ true)).isEmpty();
   }
 
   @ParameterizedTest
   @EnumSource(names = "NONE", mode = EnumSource.Mode.EXCLUDE)
   void modelFindsPlantedBug(PlantedBug bug) throws IOException {
-    assertThat(findViolation(bug, 100)).isPresent();
+    assertThat(findViolation(bug, 100, /* concats= */ false)).isPresent();
   }
 
-  private static Optional<String> findViolation(PlantedBug bug, long seedCount) throws IOException {
+  private static Optional<String> findViolation(PlantedBug bug, long seedCount, boolean concats)
+      throws IOException {
     try (ChainFsClient client = ChainFsClient.connect(CLUSTER.getUri())) {
       for (long firstSeed = 1; firstSeed <= seedCount; firstSeed += BATCH_SIZE) {
         List<CompletableFuture<List<String>>> runs =
@@ -73,7 +83,7 @@ class SyncModelIT {
                 .mapToObj(
                     seed ->
                         CompletableFuture.supplyAsync(
-                            new History(client, seed, bug)::findViolations,
+                            new History(client, seed, bug, concats)::findViolations,
                             task -> new Thread(task).start()))
                 .toList();
         List<String> violations = runs.stream().flatMap(run -> run.join().stream()).toList();
@@ -91,6 +101,7 @@ class SyncModelIT {
     private final ChainFsClient client;
     private final long seed;
     private final PlantedBug bug;
+    private final boolean concats;
     private final Random random;
     private final RemotePath source;
     private final RemotePath mirror;
@@ -99,13 +110,15 @@ class SyncModelIT {
     private final boolean concurrent;
 
     private final Map<RandomTree.Version, Integer> mirroredLengths = new HashMap<>();
+    private final Set<String> mirroredRecords = new HashSet<>();
     private final List<String> violations = new ArrayList<>();
     private final List<String> output = new CopyOnWriteArrayList<>();
     private RandomTree tree;
     private int remainingChangeCount;
     private long changeNanos;
 
-    History(ChainFsClient client, long seed, PlantedBug bug) {
+    History(ChainFsClient client, long seed, PlantedBug bug, boolean concats) {
+      this.concats = concats;
       this.client = client;
       this.seed = seed;
       this.bug = bug;
@@ -143,7 +156,11 @@ class SyncModelIT {
         return false;
       }
       remainingChangeCount--;
-      tree.changeTree();
+      if (concats && random.nextInt(3) == 0) {
+        tree.concatFiles();
+      } else {
+        tree.changeTree();
+      }
       changeNanos = System.nanoTime();
       return true;
     }
@@ -273,11 +290,26 @@ class SyncModelIT {
         }
         mirroredLengths.put(version, length);
       }
+      Set<String> removedRecords = new HashSet<>(mirroredRecords);
+      mirroredRecords.clear();
+      mirroredRecords.addAll(listRecords(copies));
+      removedRecords.removeAll(mirroredRecords);
+      removedRecords.retainAll(listRecords(tree.describeEntries()));
+      if (concats && !removedRecords.isEmpty()) {
+        addViolation("%s has removed the records %s".formatted(job, removedRecords), copies);
+      }
       if (bug == PlantedBug.FORGETS_ORIGINALS) {
         FileAttributes attributes =
             new FileAttributes(null, null, null, null, null, null, null, /* originId= */ 0L);
         mirror.visitTree(LengthMode.SEALED, copy -> client.setAttributes(copy.path(), attributes));
       }
+    }
+
+    private static Set<String> listRecords(Map<String, String> entries) {
+      return entries.values().stream()
+          .flatMap(content -> Stream.of(content.split(";", -1)))
+          .filter(record -> !record.isEmpty() && !record.equals("/"))
+          .collect(Collectors.toSet());
     }
 
     private static int findMirroredLength(Map<String, String> copies, RandomTree.Version version) {

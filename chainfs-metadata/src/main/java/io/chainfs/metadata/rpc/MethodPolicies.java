@@ -27,6 +27,7 @@ import io.chainfs.protocol.message.CheckFileRequest;
 import io.chainfs.protocol.message.CreateDirectoriesRequest;
 import io.chainfs.protocol.message.CreateRequest;
 import io.chainfs.protocol.message.DeleteRequest;
+import io.chainfs.protocol.message.FindConcatTargetsRequest;
 import io.chainfs.protocol.message.GetUsageRequest;
 import io.chainfs.protocol.message.ListDirectoryRequest;
 import io.chainfs.protocol.message.ListOpenFilesRequest;
@@ -115,6 +116,10 @@ public final class MethodPolicies {
                       Stream.concat(
                               Stream.of(request.getTarget()), request.getSourcesList().stream())
                           .toList())),
+          declareNamespaceMethod(
+              NamespaceMethods.FIND_CONCAT_TARGETS,
+              NONE,
+              forSubtree(FindConcatTargetsRequest::getPath)),
           declareNamespaceMethod(
               NamespaceMethods.SET_QUOTA, COMMAND, forSubtree(SetQuotaRequest::getPath)),
           declareNamespaceMethod(

@@ -392,6 +392,7 @@ class StatePropertyTest {
             Table.INODE_LINKS,
             Table.FILE_BLOCKS,
             Table.BLOCK_OFFSETS,
+            Table.CONCATS,
             Table.OPEN_FILES,
             Table.BLOCKS,
             Table.REPLICAS,

@@ -197,6 +197,13 @@ public final class NamespaceHandlers {
                 .awaitReadBarrier(RequestClass.BULK)
                 .thenCompose(confirmed -> runQuery(reader::listTrash, peer, request)));
     context.register(
+        NamespaceMethods.FIND_CONCAT_TARGETS,
+        (peer, request) ->
+            context
+                .awaitReadBarrier(RequestClass.BULK)
+                .thenCompose(
+                    confirmed -> runQuery(reader.getConcats()::findTargets, peer, request)));
+    context.register(
         NamespaceMethods.GET_STATUS,
         (peer, request) ->
             queryBatcher.submitQuery(() -> runQuery(reader::getStatus, peer, request.getPath())));

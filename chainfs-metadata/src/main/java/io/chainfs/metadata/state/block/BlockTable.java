@@ -3,6 +3,8 @@ package io.chainfs.metadata.state.block;
 import static io.chainfs.metadata.message.ReplicaState.REPLICA_COPY_TARGET;
 
 import io.chainfs.metadata.message.BlockRecord;
+import io.chainfs.metadata.message.ConcatRecord;
+import io.chainfs.metadata.message.Inode;
 import io.chainfs.metadata.message.OpenFile;
 import io.chainfs.metadata.message.ReplicaRecord;
 import io.chainfs.metadata.message.ReplicaState;
@@ -13,7 +15,9 @@ import io.chainfs.metadata.state.store.Counters;
 import io.chainfs.metadata.state.store.Notifications;
 import io.chainfs.metadata.state.store.RecordStore;
 import io.chainfs.metadata.state.store.Table;
+import io.chainfs.protocol.Limits;
 import io.chainfs.protocol.message.ReplicaReport;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -122,9 +126,42 @@ public final class BlockTable {
   }
 
   public void removeBlock(long blockId) {
-    updateIndexes(getBlock(blockId), BlockRecord.getDefaultInstance());
+    BlockRecord block = getBlock(blockId);
+    updateIndexes(block, BlockRecord.getDefaultInstance());
+    block.getConcatenatedFileIdsList().forEach(this::removeConcat);
     records.delete(Table.BLOCKS.createKey(blockId));
     counters.addBlockCount(-1);
+  }
+
+  /** Records that the bytes of {@code source} move to the end of {@code target}. */
+  public void recordConcat(Inode source, Inode target) {
+    if (!counters.getFeatureLevel().recordsConcats() || source.getSealedBlockCount() == 0) {
+      return;
+    }
+    BlockRecord block = getBlock(source.getFirstBlockId());
+    List<Long> fileIds = new ArrayList<>(block.getConcatenatedFileIdsList());
+    if (fileIds.size() == Limits.MAX_CONCAT_DEPTH) {
+      removeConcat(fileIds.remove(0));
+    }
+    fileIds.add(source.getFileId());
+    updateBlock(
+        block.toBuilder().clearConcatenatedFileIds().addAllConcatenatedFileIds(fileIds).build());
+    records.put(
+        Table.CONCATS,
+        Table.CONCATS.createKey(source.getFileId()),
+        ConcatRecord.newBuilder()
+            .setTargetFileId(target.getFileId())
+            .setOffset(target.getSealedLength())
+            .setLength(source.getSealedLength())
+            .build());
+  }
+
+  public @Nullable ConcatRecord findConcat(long sourceFileId) {
+    return records.get(Table.CONCATS, Table.CONCATS.createKey(sourceFileId));
+  }
+
+  private void removeConcat(long sourceFileId) {
+    records.delete(Table.CONCATS.createKey(sourceFileId));
   }
 
   private void storeBlock(BlockRecord previous, BlockRecord block) {

@@ -74,6 +74,7 @@ public final class ExtentCommands {
       SnapshotScope scope = tables.unlinkDeletedEntry(source, timeMillis);
       tables.usage.countConcat(source, target);
       tables.counters.addInodeCount(entry.inode(), -1);
+      tables.blocks.recordConcat(entry.inode(), file);
       file = tables.fileBlocks.moveExtents(entry.inode(), scope, file);
     }
     storeFile(target, file, EVENT_CLOSE, timeMillis);

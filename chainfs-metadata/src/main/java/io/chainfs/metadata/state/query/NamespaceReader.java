@@ -48,6 +48,10 @@ public final class NamespaceReader {
     return snapshots;
   }
 
+  public ConcatReader getConcats() {
+    return new ConcatReader(tables, this);
+  }
+
   public FileInfo getStatus(Caller caller, String path) throws ChainFsException {
     SnapshotPath saved = snapshots.resolvePath(caller, path);
     if (saved != null) {

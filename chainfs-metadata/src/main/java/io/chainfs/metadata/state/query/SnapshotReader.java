@@ -324,7 +324,7 @@ public final class SnapshotReader {
   }
 
   /** Tries the inode's live name first, because that needs no read for each later snapshot. */
-  private @Nullable DirectoryEntry findEntry(SnapshotRecord snapshot, long fileId) {
+  @Nullable DirectoryEntry findEntry(SnapshotRecord snapshot, long fileId) {
     InodeLink link = tables.namespace.findLink(fileId);
     DirectoryEntry entry =
         link == null

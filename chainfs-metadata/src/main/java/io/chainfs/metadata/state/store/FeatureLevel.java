@@ -284,6 +284,11 @@ public enum FeatureLevel {
     return isAtLeast(LEVEL_6);
   }
 
+  /** A concat stores a {@code ConcatRecord} for each source that has a block. */
+  public boolean recordsConcats() {
+    return isAtLeast(LEVEL_6);
+  }
+
   /** The index row of a sealed block's valid replica has the block's length. */
   public boolean indexesSealedLengths() {
     return isAtLeast(LEVEL_5);

@@ -6,6 +6,7 @@ import io.chainfs.metadata.message.BlockRecord;
 import io.chainfs.metadata.message.ClientExpiryCheck;
 import io.chainfs.metadata.message.ClientRecord;
 import io.chainfs.metadata.message.CommandResult;
+import io.chainfs.metadata.message.ConcatRecord;
 import io.chainfs.metadata.message.EventRecord;
 import io.chainfs.metadata.message.ExtentRecord;
 import io.chainfs.metadata.message.Inode;
@@ -42,6 +43,7 @@ import io.chainfs.protocol.message.UploadInfo;
  * S, a        none
  * D           parent ID, name
  * I, O, o, c  file ID
+ * j           file ID of a concat's source
  * F           file ID, end offset; from a file's second sealed block on
  * G           file ID, block index; the value is the file offset
  * A, L, r     directory ID
@@ -93,6 +95,8 @@ public record Table<M extends MessageLite>(
       new Table<>('F', ExtentRecord.class, ExtentRecord.parser(), false);
   public static final Table<Int64Record> BLOCK_OFFSETS =
       new Table<>('G', Int64Record.class, Int64Record.parser(), false);
+  public static final Table<ConcatRecord> CONCATS =
+      new Table<>('j', ConcatRecord.class, ConcatRecord.parser(), true);
   public static final Table<OpenFile> OPEN_FILES =
       new Table<>('O', OpenFile.class, OpenFile.parser(), false);
   public static final Table<BlockRecord> BLOCKS =
