@@ -296,7 +296,9 @@ public final class ChainFsInputStream extends InputStream {
    * @return false if the timeout elapses or a writer closes the file first. A call on a file that
    *     is already closed waits for an append.
    * @throws IOException with {@code STALE_STAMP} if lease recovery has discarded unflushed bytes
-   *     that this stream had read before the first call
+   *     that this stream had read before the first call, or with {@code BLOCK_UNAVAILABLE} if no
+   *     node of the open block has answered for {@code client.read.timeout}, over one or more
+   *     calls. The stream remains usable after the latter.
    */
   public boolean awaitData(Duration timeout) throws IOException {
     long offset = getPosition();

@@ -31,6 +31,7 @@ import io.chainfs.protocol.message.RecoverLeaseResponse;
 import io.chainfs.protocol.message.RenameRequest;
 import io.chainfs.protocol.message.RenewLeasesRequest;
 import io.chainfs.protocol.message.RenewLeasesResponse;
+import io.chainfs.protocol.message.ReplicaLength;
 import io.chainfs.protocol.message.ReportCorruptReplicaRequest;
 import io.chainfs.protocol.message.RestoreTrashRequest;
 import io.chainfs.protocol.message.SetAttributesRequest;
@@ -188,6 +189,18 @@ public final class NamespaceMethods {
   public static final RpcMethod<RecordVisibleLengthRequest, Empty> CONFIRM_LENGTH =
       new RpcMethod<>(
           165, "ConfirmLength", Role.USER, RecordVisibleLengthRequest.parser(), Empty.parser());
+
+  /**
+   * Returns the prefix of a member's signed answer that the leader can prove to be on three
+   * machines, possibly 0. Changes nothing. A leader of release 0.5.0 lacks this method.
+   */
+  public static final RpcMethod<RecordVisibleLengthRequest, ReplicaLength> GET_REPLICATED_LENGTH =
+      new RpcMethod<>(
+          166,
+          "GetReplicatedLength",
+          Role.USER,
+          RecordVisibleLengthRequest.parser(),
+          ReplicaLength.parser());
 
   /** A long poll for the events after a cursor. Needs feature level 5. */
   public static final RpcMethod<WatchRequest, WatchResponse> WATCH =

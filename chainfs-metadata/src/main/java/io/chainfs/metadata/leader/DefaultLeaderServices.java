@@ -16,6 +16,7 @@ import io.chainfs.metadata.leader.health.Node;
 import io.chainfs.metadata.leader.health.NodeMirror;
 import io.chainfs.metadata.leader.health.NodeRegistry;
 import io.chainfs.metadata.leader.lease.DeletedBlockFencer;
+import io.chainfs.metadata.leader.lease.FollowerLengthService;
 import io.chainfs.metadata.leader.lease.LeaseMonitor;
 import io.chainfs.metadata.leader.lease.LeaseRecoveryService;
 import io.chainfs.metadata.leader.lease.LengthService;
@@ -74,6 +75,7 @@ final class DefaultLeaderServices implements LeaderServices {
   private final LeaseMonitor leases;
   private final LeaseRecoveryService recoveries;
   private final LengthService lengths;
+  private final FollowerLengthService followerLengths;
   private final ReplicationManager replication;
   private final PipelineRecoveryLog recoveryLog;
 
@@ -142,6 +144,8 @@ final class DefaultLeaderServices implements LeaderServices {
     leases.registerHandlers(history);
     recoveries.registerHandlers();
     lengths.registerHandlers();
+    followerLengths = new FollowerLengthService(recoveryContext);
+    followerLengths.registerHandlers();
     replication.registerHandlers();
     standbys.start();
     runtime.schedulePeriodic(
@@ -153,6 +157,9 @@ final class DefaultLeaderServices implements LeaderServices {
   public List<Long> choosePipeline(
       @Nullable BlockRecord block, long blockSize, AllocatePipelineRequest request)
       throws ChainFsException {
+    if (block != null) {
+      followerLengths.recordAckedLength(block, request.getAckedLength());
+    }
     List<Node> chain = allocator.choosePipeline(block, blockSize, request);
     if (block != null && !chain.isEmpty()) {
       recoveryLog.recordAllocation(block, request);
@@ -249,6 +256,7 @@ final class DefaultLeaderServices implements LeaderServices {
   public void onFileClosed(long fileId) {
     leases.cancelTimer(fileId);
     recoveries.finishRecovery(fileId);
+    followerLengths.removeFile(fileId);
   }
 
   @Override

@@ -198,6 +198,8 @@ public final class MethodPolicies {
           declareMethod(
               NamespaceMethods.RECORD_VISIBLE_LENGTH, Server.LEADER, MethodPolicy.Audit.NEVER),
           declareMethod(NamespaceMethods.CONFIRM_LENGTH, Server.LEADER, MethodPolicy.Audit.NEVER),
+          declareMethod(
+              NamespaceMethods.GET_REPLICATED_LENGTH, Server.LEADER, MethodPolicy.Audit.NEVER),
           declareMethod(NamespaceMethods.REPORT_CORRUPT_REPLICA, Server.LEADER, NONE),
           declareMethod(AdminMethods.GET_CLUSTER_SUMMARY, Server.LEADER, NONE),
           declareMethod(AdminMethods.LIST_NODES, Server.LEADER, NONE),

@@ -8,7 +8,6 @@ import io.chainfs.simulation.cluster.ClientHost;
 import io.chainfs.simulation.cluster.ClusterOptions;
 import io.chainfs.simulation.cluster.SequentialReader;
 import io.chainfs.simulation.cluster.StorageHost;
-import io.chainfs.testing.ExpectedFailure;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -74,7 +73,6 @@ class FollowerScenarioTest {
   }
 
   @Test
-  @ExpectedFailure("the follower of a fan-out log")
   void followerOfAFanOutStreamContinuesWithoutOneLink() {
     FollowedLog log = new FollowedLog(new ClusterOptions().set("client.write.fan.out", "true"));
     log.openFollower();
@@ -85,7 +83,6 @@ class FollowerScenarioTest {
   }
 
   @Test
-  @ExpectedFailure("the wait after the read timeout")
   void followerWithoutAnyLinkFailsAfterTheReadTimeout() {
     FollowedLog log = new FollowedLog(new ClusterOptions());
     log.openFollower();
@@ -95,6 +92,25 @@ class FollowerScenarioTest {
     log.simulation.runFor(Duration.ofMinutes(3));
 
     assertThat(growth).as("the wait after the read timeout").isCompletedExceptionally();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1000})
+  void shortWaitsWithoutAnyLinkFailAndResumeAfterTheHeal(int waitMillis) {
+    FollowedLog log = new FollowedLog(new ClusterOptions());
+    log.openFollower();
+    log.chain.forEach(node -> log.network.partition(log.client.getName(), node.getName()));
+    log.file.writeAndFlush(500);
+    int failureCount = 0;
+    for (int index = 0; index < 50; index++) {
+      var growth = log.reader.getFile().awaitGrowth(1000, Duration.ofMillis(waitMillis));
+      log.simulation.runFor(Duration.ofSeconds(2));
+      failureCount += growth.isCompletedExceptionally() ? 1 : 0;
+    }
+    log.network.heal();
+
+    assertThat(failureCount).isEqualTo(1);
+    assertThat(log.awaitGrowth(1000)).isEqualTo(1500);
   }
 
   private static final class FollowedLog extends Scenario {

@@ -4,8 +4,12 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import io.chainfs.protocol.ChainFsException;
+import io.chainfs.protocol.NamespaceMethods;
 import io.chainfs.protocol.message.ErrorCode;
+import io.chainfs.protocol.message.FileInfo;
 import io.chainfs.protocol.message.LocatedBlock;
+import io.chainfs.protocol.message.RecordVisibleLengthRequest;
+import io.chainfs.protocol.message.ReplicaLength;
 import io.chainfs.transport.EventLoop;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -28,6 +32,8 @@ final class Follower {
 
   private static final Duration MAX_ANSWER_DELAY = Duration.ofMillis(100);
 
+  private static final Duration LEADER_QUERY_INTERVAL = Duration.ofMillis(200);
+
   private static final class Waiter {
     final long position;
     final long earlierFetchCount;
@@ -49,6 +55,7 @@ final class Follower {
   private final List<Waiter> waiters = new ArrayList<>();
   private RetrySchedule retries;
   private CompletableFuture<Void> refresh = completedFuture(null);
+  private CompletableFuture<Void> leaderQuery = completedFuture(null);
   private Duration pollWait = POLL_WAIT;
   private Duration maxPollWait = POLL_WAIT;
   private boolean blockWritable;
@@ -58,6 +65,12 @@ final class Follower {
   private long confirmedLength;
   private long confirmedNanos;
   private volatile long caughtUpNanos;
+
+  /** Why no member has answered the latest poll; null if one has, or if no block was open. */
+  private @Nullable ChainFsException pollError;
+
+  /** The duration of the unanswered polls after the first, which may span a pause of this JVM. */
+  private long unansweredNanos;
 
   Follower(ReadContext context, BlockMap blocks) {
     this.context = context;
@@ -83,7 +96,12 @@ final class Follower {
     EventLoop.Timer timer =
         context
             .loop()
-            .schedule(timeout, () -> waiter.result.complete(blocks.getReplicatedLength()));
+            .schedule(
+                timeout,
+                () -> {
+                  failWaitersIfUnanswered();
+                  waiter.result.complete(blocks.getReplicatedLength());
+                });
     waiters.add(waiter);
     waiter.result.whenComplete((length, error) -> timer.cancel());
     startPoll();
@@ -112,6 +130,8 @@ final class Follower {
     polling = true;
     long previousLength = blocks.getReplicatedLength();
     boolean wasOpen = blocks.getFile().getOpen();
+    boolean wasUnanswered = pollError != null;
+    long startNanos = context.loop().nanoTime();
     pollMembers(previousLength)
         .thenCompose(
             writable -> {
@@ -131,9 +151,69 @@ final class Follower {
               } else {
                 failWaiters(error);
               }
+              if (pollError == null || blocks.getReplicatedLength() > previousLength) {
+                unansweredNanos = 0;
+              } else if (wasUnanswered) {
+                unansweredNanos += context.loop().nanoTime() - startNanos;
+              }
+              failWaitersIfUnanswered();
               polling = false;
               startPoll();
             });
+  }
+
+  /** A block whose members do not answer may have grown, so it must not pass for idle. */
+  private void failWaitersIfUnanswered() {
+    if (pollError == null
+        || unansweredNanos < context.readTimeout().toNanos()
+        || waiters.stream().allMatch(waiter -> waiter.result.isDone())) {
+      return;
+    }
+    unansweredNanos = 0;
+    FileInfo file = blocks.getFile();
+    failWaiters(
+        new ChainFsException(
+            ErrorCode.BLOCK_UNAVAILABLE,
+            "no storage node has reported the length of %s for %d ms: %s"
+                .formatted(
+                    file.getPath().isEmpty() ? "fileId=" + file.getFileId() : file.getPath(),
+                    context.readTimeout().toMillis(),
+                    pollError.getMessage())));
+  }
+
+  /**
+   * Asks the leader how much of {@code answer} is on three machines. The polls continue meanwhile,
+   * and an error only leaves the bytes unconfirmed.
+   *
+   * @param answerObservation holds if the leader confirms the whole answer
+   */
+  private void queryLeader(
+      LocatedBlock block, ReplicaLength answer, @Nullable Observation answerObservation) {
+    RecordVisibleLengthRequest request =
+        RecordVisibleLengthRequest.newBuilder()
+            .setBlockId(block.getBlockId())
+            .setAnswer(answer)
+            .build();
+    leaderQuery =
+        context
+            .metadata()
+            .call(NamespaceMethods.GET_REPLICATED_LENGTH, request, context.readTimeout())
+            .thenAccept(
+                proven -> {
+                  if (proven.getStamp() != block.getStamp()) {
+                    return; // The length is that of other members, which a refresh will locate.
+                  }
+                  long previousLength = blocks.getReplicatedLength();
+                  blocks.raiseReplicatedLength(block, proven.getLength());
+                  if (proven.getLength() == answer.getLength()) {
+                    confirmLength(answerObservation);
+                  }
+                  if (blocks.getReplicatedLength() > previousLength) {
+                    notifyWaiters(previousLength, blocks.getFile().getOpen());
+                  }
+                })
+            .exceptionally(error -> null)
+            .thenCompose(answered -> context.loop().sleep(LEADER_QUERY_INTERVAL));
   }
 
   /**
@@ -196,6 +276,7 @@ final class Follower {
   private CompletableFuture<Boolean> pollMembers(long length) {
     LocatedBlock block = blocks.findBlock(length);
     if (block == null) {
+      pollError = null;
       // Only a caller with a watch, which reports the next block, lets the wait grow.
       return (pollWait.equals(POLL_WAIT) ? retries.awaitBackoff() : context.loop().sleep(pollWait))
           .thenApply(
@@ -212,6 +293,12 @@ final class Follower {
         .start()
         .thenCompose(
             writable -> {
+              pollError = lengthPoll.getQueryError();
+              ReplicaLength unconfirmed = lengthPoll.findUnconfirmedAnswer();
+              if (unconfirmed != null && leaderQuery.isDone()) {
+                queryLeader(
+                    block, unconfirmed, writable ? new Observation(block, startNanos) : null);
+              }
               // An answer may have been delayed, so it covers only the flushes before its request,
               // unless it is the punctual end of an idle poll.
               long delayNanos = context.loop().nanoTime() - deadlineNanos;

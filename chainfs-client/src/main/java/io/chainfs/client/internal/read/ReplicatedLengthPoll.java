@@ -1,11 +1,13 @@
 package io.chainfs.client.internal.read;
 
+import io.chainfs.protocol.ChainFsException;
 import io.chainfs.protocol.Limits;
 import io.chainfs.protocol.message.LocatedBlock;
 import io.chainfs.protocol.message.ReplicaLength;
 import io.chainfs.transport.EventLoop;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One long poll for bytes of an open block that all three members hold, which no recovery discards.
@@ -23,6 +25,8 @@ final class ReplicatedLengthPoll {
   private int answerCount;
   private int completedCallCount;
   private long shortestLength = Long.MAX_VALUE;
+  private @Nullable ReplicaLength unconfirmedAnswer;
+  private @Nullable ChainFsException queryError;
 
   ReplicatedLengthPoll(ReadContext context, BlockMap blocks, LocatedBlock block, Duration wait) {
     this.context = context;
@@ -37,7 +41,13 @@ final class ReplicatedLengthPoll {
     query
         .start()
         .whenComplete((answer, error) -> writable = error == null && !answer.getSealed())
-        .exceptionally(error -> query.getLongestRestartedAnswer())
+        .exceptionally(
+            error -> {
+              if (query.getRestartedAnswerCount() == 0) {
+                queryError = ChainFsException.from(error);
+              }
+              return query.getLongestRestartedAnswer();
+            })
         .thenAccept(
             answer -> {
               if (answer.getReplicated()) {
@@ -45,6 +55,7 @@ final class ReplicatedLengthPoll {
                 acceptLength(answer.getLength());
                 result.complete(null);
               } else if (answer.getLength() > knownLength) {
+                unconfirmedAnswer = answer;
                 queryAllMembers();
               } else {
                 lengthCurrent = true;
@@ -57,6 +68,16 @@ final class ReplicatedLengthPoll {
   /** Returns whether an open replica has answered, and its answer has left no bytes unconfirmed. */
   boolean isLengthCurrent() {
     return writable && lengthCurrent;
+  }
+
+  /** Returns an answer beyond the known length that a missing member has left unconfirmed. */
+  @Nullable ReplicaLength findUnconfirmedAnswer() {
+    return lengthCurrent || answerCount == Limits.REPLICA_COUNT ? null : unconfirmedAnswer;
+  }
+
+  /** Returns the members' errors, if none of them has reported a length. */
+  @Nullable ChainFsException getQueryError() {
+    return queryError;
   }
 
   /** No member knows the others' lengths with fan-out, after a restart, or without the head. */
