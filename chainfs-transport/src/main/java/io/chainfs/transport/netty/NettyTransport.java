@@ -66,6 +66,7 @@ public final class NettyTransport implements AutoCloseable {
           MAX_HANDSHAKE_LOOP_COUNT, Math.max(1, Runtime.getRuntime().availableProcessors() / 2));
 
   private final Map<Path, TlsContext> tlsContexts = new ConcurrentHashMap<>();
+  private volatile boolean closed;
 
   private NettyTransport(
       String threadName,
@@ -141,8 +142,17 @@ public final class NettyTransport implements AutoCloseable {
   }
 
   private NettyEventLoop selectSharedLoop() {
-    return loops.computeIfAbsent(
-        Math.floorMod(nextLoopIndex.getAndIncrement(), loopCount), index -> loopFactory.get());
+    return getRunningLoop(
+        loops, Math.floorMod(nextLoopIndex.getAndIncrement(), loopCount), loopFactory);
+  }
+
+  /** Replaces a loop that an {@link Error} has terminated, so that it fails no later network. */
+  private NettyEventLoop getRunningLoop(
+      Map<Integer, NettyEventLoop> loopsByIndex, int index, Supplier<NettyEventLoop> factory) {
+    return loopsByIndex.compute(
+        index,
+        (unused, loop) ->
+            loop == null || (loop.isShuttingDown() && !closed) ? factory.get() : loop);
   }
 
   /**
@@ -200,6 +210,7 @@ public final class NettyTransport implements AutoCloseable {
   /** Closes all sockets and waits for the threads to end, unless one of them is the caller. */
   @Override
   public void close() {
+    closed = true;
     tlsContexts.values().forEach(TlsContext::close);
     List<NettyEventLoop> allLoops =
         Stream.of(loops.values(), dedicatedLoops, handshakeLoops.values(), List.of(backgroundLoop))
@@ -223,9 +234,10 @@ public final class NettyTransport implements AutoCloseable {
 
   /** Returns a loop for one TLS handshake, whose millisecond of CPU time must delay no flush. */
   NettyEventLoop selectHandshakeLoop() {
-    return handshakeLoops.computeIfAbsent(
+    return getRunningLoop(
+        handshakeLoops,
         Math.floorMod(nextHandshakeLoopIndex.getAndIncrement(), handshakeLoopCount),
-        index -> handshakeLoopFactory.get());
+        handshakeLoopFactory);
   }
 
   /** Returns the subject that new connections with {@code settings} present, if they use TLS. */
