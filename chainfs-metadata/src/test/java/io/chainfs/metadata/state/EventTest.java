@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.chainfs.metadata.message.Caller;
 import io.chainfs.metadata.message.Command;
 import io.chainfs.metadata.message.ExpireEventsCommand;
+import io.chainfs.metadata.state.event.EventIndex;
 import io.chainfs.metadata.state.event.EventReader;
 import io.chainfs.metadata.state.store.Table;
 import io.chainfs.protocol.ChainFsException;
@@ -192,7 +193,10 @@ class EventTest {
     WatchRequest request = WatchRequest.newBuilder().setPath(path).build();
     WatchResponse page =
         reader
-            .readPage(EventReader.createFilter(caller, request), reader.parseCursor(cursor))
+            .readPage(
+                EventReader.createFilter(caller, request),
+                reader.parseCursor(cursor),
+                new EventIndex())
             .response();
     List<NamespaceEvent> events = new ArrayList<>(page.getEventsList());
     if (page.getHasMore()) {

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.chainfs.metadata.message.Command;
 import io.chainfs.metadata.message.ExpireFilesCommand;
+import io.chainfs.metadata.state.event.EventIndex;
 import io.chainfs.metadata.state.event.EventReader;
 import io.chainfs.metadata.state.store.Table;
 import io.chainfs.protocol.ChainFsException;
@@ -169,7 +170,10 @@ class LiveLogTest {
     WatchRequest request = WatchRequest.newBuilder().setPath("/logs").build();
     List<NamespaceEvent> events =
         reader
-            .readPage(EventReader.createFilter(ADMIN, request), reader.parseCursor(cursor))
+            .readPage(
+                EventReader.createFilter(ADMIN, request),
+                reader.parseCursor(cursor),
+                new EventIndex())
             .response()
             .getEventsList();
     cursor = reader.getCurrentCursor();

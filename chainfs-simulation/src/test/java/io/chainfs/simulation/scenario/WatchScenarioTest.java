@@ -11,7 +11,6 @@ import io.chainfs.protocol.message.WatchRequest;
 import io.chainfs.protocol.message.WatchResponse;
 import io.chainfs.simulation.cluster.ClusterOptions;
 import io.chainfs.simulation.cluster.SimulatedCluster;
-import io.chainfs.testing.ExpectedFailure;
 import io.chainfs.transport.simulation.Simulation;
 import java.time.Duration;
 import java.util.List;
@@ -62,7 +61,6 @@ class WatchScenarioTest extends Scenario {
 
   /** Each empty page with {@code has_more} is one scan of the leader that serves only one watch. */
   @Test
-  @ExpectedFailure("the scans of the same backlog")
   void watchesShareTheScanOfABacklog() {
     String cursor = getCursor();
     for (int batch = 0; batch < 21; batch++) {
@@ -78,6 +76,33 @@ class WatchScenarioTest extends Scenario {
     assertThat(polls.stream().map(simulation::await).filter(WatchResponse::getHasMore).count())
         .as("the scans of the same backlog")
         .isLessThanOrEqualTo(1);
+  }
+
+  @Test
+  void watchesThatSkipOtherTreesMissNoEvent() {
+    List<String> paths = List.of("/a/b", "/a", "/a/b/c/d", "/ab", "/x", "/x/b/c", "/absent");
+    String cursor = getCursor();
+    List<Runnable> changes =
+        List.of(
+            () -> simulation.await(client.createDirectories("/a/b/c", 0755)),
+            () -> simulation.await(client.createDirectories("/ab", 0755)),
+            () -> simulation.await(client.rename("/a", "/x", /* overwrite= */ false)),
+            () -> simulation.await(client.delete("/x/b", /* recursive= */ true)));
+    for (Runnable change : changes) {
+      change.run();
+      String prefix = "/busy/" + changes.indexOf(change) + "-";
+      IntStream.range(0, 130)
+          .mapToObj(index -> client.createDirectories(prefix + index, 0755))
+          .toList()
+          .forEach(simulation::await);
+    }
+
+    List<Integer> eventCounts =
+        paths.stream()
+            .map(path -> simulation.await(startPoll(path, cursor)).getEventsCount())
+            .toList();
+
+    assertThat(eventCounts).containsExactly(4, 4, 4, 1, 2, 2, 0);
   }
 
   @Test

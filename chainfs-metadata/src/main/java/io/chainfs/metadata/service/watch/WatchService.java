@@ -5,6 +5,7 @@ import io.chainfs.metadata.message.EventRecord;
 import io.chainfs.metadata.message.QueueBounds;
 import io.chainfs.metadata.service.context.ServingLoopContext;
 import io.chainfs.metadata.service.runtime.RequestClass;
+import io.chainfs.metadata.state.event.EventIndex;
 import io.chainfs.metadata.state.event.EventReader;
 import io.chainfs.metadata.state.event.WatchFilter;
 import io.chainfs.metadata.state.namespace.Permissions;
@@ -34,7 +35,7 @@ public final class WatchService {
   private static final long MAX_ROUND_DELAY_NANOS = 10_000_000;
 
   /** Ends a task, so that watches with a backlog do not delay other calls. */
-  private static final long MAX_TASK_OFFSET_COUNT = EventReader.getOffset(1024);
+  private static final int MAX_TASK_COST = 2048;
 
   private record PageKey(WatchFilter filter, long offset) {}
 
@@ -58,6 +59,7 @@ public final class WatchService {
   private final ServingLoopContext context;
   private final EventLoop loop;
   private final EventReader reader;
+  private final EventIndex eventIndex = new EventIndex();
   private final Set<Poll> duePolls = new LinkedHashSet<>();
 
   /** No event before {@link #dispatchedPosition} matches these. */
@@ -180,11 +182,11 @@ public final class WatchService {
     }
     dispatchEvents();
     int previousPollCount = pollCount;
-    long offsetCount = 0;
-    while (!duePolls.isEmpty() && offsetCount < MAX_TASK_OFFSET_COUNT) {
+    int cost = 0;
+    while (!duePolls.isEmpty() && cost < MAX_TASK_COST) {
       Poll poll = duePolls.iterator().next();
       duePolls.remove(poll);
-      offsetCount += 1 + servePoll(poll);
+      cost += 1 + 2 * servePoll(poll);
     }
     sharedPages.clear();
     if (duePolls.isEmpty()) {
@@ -219,8 +221,8 @@ public final class WatchService {
     dispatchedPosition = bounds.getTail();
   }
 
-  /** Returns the number of offsets that it has scanned. */
-  private long servePoll(Poll poll) {
+  /** Returns the cost of the page that it has read, or 0. */
+  private int servePoll(Poll poll) {
     try {
       reader.checkAccess(poll.filter, /* mustExist= */ false);
       if (poll.offset < 0) {
@@ -228,11 +230,11 @@ public final class WatchService {
       }
       PageKey key = new PageKey(poll.filter, poll.offset);
       EventReader.Page page = sharedPages.get(key);
-      long offsetCount = 0;
+      int cost = 0;
       if (page == null) {
-        page = reader.readPage(poll.filter, poll.offset);
+        page = reader.readPage(poll.filter, poll.offset, eventIndex);
         sharedPages.put(key, page);
-        offsetCount = page.endOffset() - poll.offset;
+        cost = page.cost();
       }
       if (poll.confirmed || page.response().getEventsCount() > 0 || page.response().getHasMore()) {
         poll.response.complete(page.response());
@@ -240,7 +242,7 @@ public final class WatchService {
         poll.offset = page.endOffset();
         idlePolls.add(poll.filter.path(), poll);
       }
-      return offsetCount;
+      return cost;
     } catch (ChainFsException e) {
       if (poll.confirmed) {
         poll.response.completeExceptionally(e);

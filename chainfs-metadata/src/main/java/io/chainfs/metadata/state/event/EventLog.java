@@ -68,11 +68,16 @@ public final class EventLog {
 
   /** Returns at least one record, from a {@code position} within the bounds. */
   public List<EventRecord> listRecords(long position) {
+    return listRecords(position, SCAN_SIZE);
+  }
+
+  /** Returns {@code count} records, or fewer at the end of the log. */
+  List<EventRecord> listRecords(long position, int count) {
     if (!cache.containsKey(position)) {
-      return queue.listFrom(position, SCAN_SIZE);
+      return queue.listFrom(position, count);
     }
     List<EventRecord> records = new ArrayList<>();
-    long endPosition = Math.min(position + SCAN_SIZE, getBounds().getTail());
+    long endPosition = Math.min(position + count, getBounds().getTail());
     for (long next = position; next < endPosition; next++) {
       records.add(getRecord(next));
     }

@@ -1,5 +1,6 @@
 package io.chainfs.metadata.state.event;
 
+import static io.chainfs.metadata.state.event.EventIndex.SEGMENT_RECORD_COUNT;
 import static io.chainfs.protocol.message.ErrorCode.CURSOR_EXPIRED;
 import static io.chainfs.protocol.message.ErrorCode.INVALID_ARGUMENT;
 
@@ -30,14 +31,17 @@ import java.util.regex.Pattern;
  * wrote the record before it, both in fixed-width hexadecimal, so cursors sort in commit order.
  */
 public record EventReader(EventLog log, Namespace namespace, Counters counters) {
-  private static final int MAX_SCANNED_RECORD_COUNT = 2048;
+  private static final int MAX_PAGE_COST = 2048;
   private static final int MAX_PAGE_BYTES = 1 << 20;
   private static final Pattern CURSOR = Pattern.compile("[0-3][0-9a-f]{31}");
   private static final HexFormat HEX = HexFormat.of();
   private static final long TAG_MULTIPLIER = 0x9e3779b97f4a7c15L;
 
-  /** {@code endOffset} is the offset of the response's cursor. */
-  public record Page(WatchResponse response, long endOffset) {}
+  /**
+   * @param endOffset the offset of the response's cursor
+   * @param cost the number of records read and of segments skipped
+   */
+  public record Page(WatchResponse response, long endOffset, int cost) {}
 
   public static long getOffset(long position) {
     return 2 * position;
@@ -106,16 +110,25 @@ public record EventReader(EventLog log, Namespace namespace, Counters counters) 
     return offset;
   }
 
-  public Page readPage(WatchFilter filter, long startOffset) throws ChainFsException {
+  public Page readPage(WatchFilter filter, long startOffset, EventIndex eventIndex)
+      throws ChainFsException {
     checkRetained(startOffset);
     WatchResponse.Builder response = WatchResponse.newBuilder();
     long seed = getTagSeed();
     long tail = log.getBounds().getTail();
     long position = startOffset / 2;
-    long endPosition = Math.min(tail, position + MAX_SCANNED_RECORD_COUNT);
+    int[] watchKeys = EventIndex.computeWatchKeys(filter.path());
+    int cost = 0;
     int byteCount = 0;
-    while (position < endPosition && !isFull(response, byteCount)) {
-      for (EventRecord record : log.listRecords(position)) {
+    while (position < tail && cost < MAX_PAGE_COST && !isFull(response, byteCount)) {
+      long segment = position / SEGMENT_RECORD_COUNT;
+      if (!eventIndex.mayMatch(segment, watchKeys)) {
+        position = (segment + 1) * SEGMENT_RECORD_COUNT;
+        cost++;
+        continue;
+      }
+      for (EventRecord record : readToSegmentEnd(position, eventIndex)) {
+        cost++;
         List<NamespaceEvent> events = filter.selectEvents(record);
         position++;
         for (int index = 0; index < events.size(); index++) {
@@ -136,7 +149,26 @@ public record EventReader(EventLog log, Namespace namespace, Counters counters) 
     }
     long endOffset = getOffset(position);
     return new Page(
-        response.setCursor(createCursor(endOffset)).setHasMore(position < tail).build(), endOffset);
+        response.setCursor(createCursor(endOffset)).setHasMore(position < tail).build(),
+        endOffset,
+        cost);
+  }
+
+  /** Also indexes the segment of {@code position}, if all its records are stored. */
+  private List<EventRecord> readToSegmentEnd(long position, EventIndex eventIndex) {
+    long segment = position / SEGMENT_RECORD_COUNT;
+    long segmentStart = segment * SEGMENT_RECORD_COUNT;
+    long endPosition = Math.min(segmentStart + SEGMENT_RECORD_COUNT, log.getBounds().getTail());
+    boolean indexing =
+        endPosition - segmentStart == SEGMENT_RECORD_COUNT
+            && segmentStart >= log.getBounds().getHead()
+            && !eventIndex.containsSegment(segment);
+    if (!indexing) {
+      return log.listRecords(position, (int) (endPosition - position));
+    }
+    List<EventRecord> records = log.listRecords(segmentStart, SEGMENT_RECORD_COUNT);
+    eventIndex.addSegment(segment, records);
+    return records.subList((int) (position - segmentStart), SEGMENT_RECORD_COUNT);
   }
 
   private static boolean isFull(WatchResponse.Builder response, int byteCount) {

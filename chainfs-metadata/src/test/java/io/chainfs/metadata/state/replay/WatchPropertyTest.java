@@ -1,10 +1,13 @@
 package io.chainfs.metadata.state.replay;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.chainfs.metadata.kv.InMemoryKeyValueStore;
 import io.chainfs.metadata.message.Caller;
 import io.chainfs.metadata.message.Command;
 import io.chainfs.metadata.message.LogEntry;
 import io.chainfs.metadata.state.MetadataState;
+import io.chainfs.metadata.state.event.EventIndex;
 import io.chainfs.metadata.state.event.EventReader;
 import io.chainfs.metadata.state.event.WatchFilter;
 import io.chainfs.metadata.state.store.StateListener;
@@ -28,6 +31,7 @@ class WatchPropertyTest {
     MetadataState state = new MetadataState(new InMemoryKeyValueStore(), 1000);
     EventReader reader = state.getEventReader();
     Map<WatchFilter, WatchedTree> trees = new LinkedHashMap<>();
+    EventIndex eventIndex = new EventIndex();
     long timeMillis = 1000;
     for (int index = 1; index <= 1500; index++) {
       Command command = generator.generateCommand(state);
@@ -55,7 +59,16 @@ class WatchPropertyTest {
       }
       for (Map.Entry<WatchFilter, WatchedTree> tree : trees.entrySet()) {
         tree.getValue()
-            .verifyEvents(reader.readPage(tree.getKey(), offset).response().getEventsList(), state);
+            .verifyEvents(
+                reader.readPage(tree.getKey(), offset, eventIndex).response().getEventsList(),
+                state);
+      }
+    }
+    // A new index has no segment that a page could skip.
+    for (WatchFilter filter : createFilters()) {
+      for (long offset = 0; offset < 2 * reader.log().getBounds().getTail(); offset += 37) {
+        assertThat(reader.readPage(filter, offset, eventIndex).response())
+            .isEqualTo(reader.readPage(filter, offset, new EventIndex()).response());
       }
     }
   }
