@@ -6,4 +6,5 @@
 - **Test.** `MetadataServiceTest.creationOvertakesABurstOfDeepPaths` fails without the fix.
 - **On real processes,** in one run at 448fe953 on a busy 32-core host, the script exited 0. The longest entry took 0.6 s, and it reported no slow call of another client.
 - **Cost.** The estimate assumes that all directories are missing. Creations with parents below 64 existing directories have at most 8 in flight.
-- **Open.** One call is still quadratic (`DeepDirectoryCostTest`). Multipart completions and truncations still count as one command.
+- **Second fix.** A call updates the totals of the existing ancestors once, and resolves no new directory. It stores the same rows, so it needs no feature level. `DeepDirectoryCostTest` was an expected failure. Each event still has its whole path, so `CommandCost` is unchanged.
+- **Open.** Multipart completions and truncations still count as one command.

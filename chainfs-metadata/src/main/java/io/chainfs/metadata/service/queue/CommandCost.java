@@ -4,7 +4,7 @@ import io.chainfs.metadata.message.Command;
 
 /**
  * Estimates the time that a command takes to apply, in ordinary commands. Each new directory
- * updates the usage of all its ancestors, and its event resolves them.
+ * has an event with its whole path, and the permissions of its ancestors.
  */
 final class CommandCost {
   /** A command of this cost, which has a path of 64 components, queues with the bulk commands. */

@@ -1,5 +1,6 @@
 package io.chainfs.metadata.state.command;
 
+import java.util.ArrayList;
 import static io.chainfs.protocol.message.ErrorCode.FILE_NOT_FOUND;
 import static io.chainfs.protocol.message.ErrorCode.INVALID_ARGUMENT;
 import static io.chainfs.protocol.message.EventType.EVENT_APPEND;
@@ -543,22 +544,40 @@ public final class NamespaceCommands {
   /** Creates the missing directories below {@code ancestor} and returns the path's parent. */
   DirectoryEntry createAncestors(
       Caller caller, ResolvedPath resolved, DirectoryEntry ancestor, int mode, long timeMillis) {
-    DirectoryEntry parent = ancestor;
     List<String> names = resolved.path().names();
-    for (int index = resolved.getExistingDepth(); index < names.size() - 1; index++) {
-      parent = createDirectory(caller, parent, names.get(index), mode, timeMillis);
+    if (resolved.getExistingDepth() >= names.size() - 1) {
+      return ancestor;
     }
+    // Looking up and updating the ancestors of each new directory would take quadratic time.
+    List<DirectoryEntry> entries =
+        new ArrayList<>(requireNonNull(namespace.findPath(ancestor.getFileId())).entries());
+    int existingCount = entries.size();
+    DirectoryEntry parent = ancestor;
+    for (int index = resolved.getExistingDepth(); index < names.size() - 1; index++) {
+      Inode directory = createDirectoryInode(caller, parent, mode, timeMillis);
+      parent = namespace.linkUncountedChild(parent, names.get(index), directory, timeMillis);
+      tables.leases.attachStagedFiles(parent);
+      entries.add(parent);
+      tables.events.recordDirectory(
+          new ResolvedPath(new FilePath(names.subList(0, index + 1)), entries), timeMillis);
+    }
+    tables.usage.addNestedDirectories(entries.subList(existingCount, entries.size()));
     return parent;
   }
 
-  private DirectoryEntry createDirectory(
+  private void createDirectory(
       Caller caller, DirectoryEntry parent, String name, int mode, long timeMillis) {
-    Inode directory = createInode(caller, parent, mode, timeMillis).setDirectory(true).build();
-    tables.counters.addInodeCount(directory, 1);
+    Inode directory = createDirectoryInode(caller, parent, mode, timeMillis);
     DirectoryEntry created = namespace.linkChild(parent, name, directory, timeMillis);
     tables.leases.attachStagedFiles(created);
     tables.events.recordChange(EVENT_CREATE, directory.getFileId(), timeMillis);
-    return created;
+  }
+
+  private Inode createDirectoryInode(
+      Caller caller, DirectoryEntry parent, int mode, long timeMillis) {
+    Inode directory = createInode(caller, parent, mode, timeMillis).setDirectory(true).build();
+    tables.counters.addInodeCount(directory, 1);
+    return directory;
   }
 
   Inode.Builder createInode(Caller caller, DirectoryEntry parent, int mode, long timeMillis) {

@@ -96,6 +96,13 @@ public record EventRecorder(
     }
   }
 
+  /** Like {@link #recordChange} for a new directory of the live tree, without a lookup. */
+  public void recordDirectory(ResolvedPath created, long timeMillis) {
+    if (isEnabled()) {
+      log.addRecord(createRecord(EVENT_CREATE, created, timeMillis));
+    }
+  }
+
   public void recordDeletion(ResolvedPath deleted, long timeMillis) {
     if (isEnabled()) {
       log.addRecord(createRecord(EVENT_DELETE, deleted, timeMillis));

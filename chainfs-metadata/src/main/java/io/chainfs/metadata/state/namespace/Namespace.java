@@ -272,6 +272,15 @@ public final class Namespace {
     return child;
   }
 
+  /** The caller must pass the result to {@link UsageTable#addNestedDirectories}. */
+  public DirectoryEntry linkUncountedChild(
+      DirectoryEntry parent, String name, Inode directory, long timeMillis) {
+    DirectoryEntry child = new DirectoryEntry(parent.getFileId(), name, directory);
+    addEntry(child);
+    addChildCount(parent, 1, timeMillis);
+    return child;
+  }
+
   public void unlinkChild(DirectoryEntry parent, DirectoryEntry child, long timeMillis) {
     removeEntry(child);
     usage.subtractEntry(child);

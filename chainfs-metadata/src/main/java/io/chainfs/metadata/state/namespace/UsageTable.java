@@ -113,6 +113,30 @@ public final class UsageTable {
     updateAncestors(entry, getUsage(entry.inode()), 1);
   }
 
+  /** Counts new directories, each of which has the next one as its only child. */
+  public void addNestedDirectories(List<DirectoryEntry> directories) {
+    if (!isComplete()) {
+      // The scan may have passed any of them.
+      UsageRecord emptyDirectory = UsageRecord.newBuilder().setDirectoryCount(1).build();
+      directories.forEach(directory -> updateAncestors(directory, emptyDirectory, 1));
+      return;
+    }
+    int pathBytes = 0;
+    for (int depth = 1; depth < directories.size(); depth++) {
+      DirectoryEntry child = directories.get(directories.size() - depth);
+      pathBytes += FilePath.getComponentBytes(child.name());
+      storeUsage(
+          child.parentId(),
+          UsageRecord.newBuilder()
+              .setSnapshotEpoch(snapshots.getEpoch())
+              .setDirectoryCount(depth)
+              .setMaxDepth(depth)
+              .setMaxPathBytes(pathBytes)
+              .build());
+    }
+    addEntry(directories.get(0));
+  }
+
   void subtractEntry(DirectoryEntry entry) {
     updateAncestors(entry, getUsage(entry.inode()), -1);
   }
