@@ -15,4 +15,4 @@ Found by four model testers.
 `S3ObjectIT.rangesOfALogKeepTheirVersionAcrossAppends` is an expected failure.
 
 A snapshot retains the blocks of an older file that was moved into its tree after it, and then deleted. Nothing records when a block arrived in a tree: directories move without touching their files,
-and a concat moves blocks between files. A wrong answer would free a snapshot's data, so this needs its own design. `SnapshotRetentionTest` is an expected failure.
+and a concat moves blocks between files. A wrong answer would free a snapshot's data, so this needs its own design. [Arrival epochs](snapshot-retains-foreign-blocks.md) have since fixed it.

@@ -75,6 +75,7 @@ public final class FileBlockIndex {
 
   /** Moves all extents of {@code source} to the end of {@code target}, and returns the target. */
   public Inode moveExtents(Inode source, SnapshotScope sourceScope, Inode target) {
+    snapshots.mergeArrival(target.getFileId(), sourceScope);
     Inode updated = target;
     for (Extent extent : listExtents(source, 0, source.getSealedBlockCount())) {
       deleteRows(extent, sourceScope);

@@ -164,6 +164,7 @@ public final class NamespaceCommands {
     int parentMode = Permissions.deriveParentMode(ancestor.inode().getMode(), inode.getMode());
     DirectoryEntry parent = createAncestors(caller, resolved, ancestor, parentMode, timeMillis);
     namespace.linkChild(parent, resolved.path().getLastName(), inode.build(), timeMillis);
+    tables.snapshots.recordArrival(file.getFileId(), SnapshotScope.getDefaultInstance());
     tables.events.recordChange(EVENT_CREATE, file.getFileId(), timeMillis);
   }
 
@@ -296,6 +297,7 @@ public final class NamespaceCommands {
       // An empty directory can be the destination of staged files.
       tables.leases.getTree().updateParent(destination.getLastEntry().getFileId());
     }
+    SnapshotScope sourceScope = tables.snapshots.findScope(entry.getFileId());
     namespace.unlinkChild(sourceParent, entry, timeMillis);
     DirectoryEntry moved =
         namespace.linkChild(
@@ -303,6 +305,7 @@ public final class NamespaceCommands {
             destination.path().getLastName(),
             recordMove(entry.inode(), timeMillis),
             timeMillis);
+    tables.snapshots.recordArrival(entry.getFileId(), sourceScope);
     if (tables.leases.getTree().updateParent(entry.getFileId())) {
       tables.unfencedDeletions.recordMovedInode(source);
     }
@@ -376,6 +379,7 @@ public final class NamespaceCommands {
     new PathLimitValidator(namespace, tables.usage, destination.path())
         .checkMove(inode, originalPath);
 
+    SnapshotScope sourceScope = tables.snapshots.findScope(inode.getFileId());
     tables.trash.removeEntry(record);
     namespace.removeEntry(source.getLastEntry());
     int parentMode =
@@ -386,6 +390,7 @@ public final class NamespaceCommands {
     DirectoryEntry restored =
         namespace.linkChild(
             parent, destination.path().getLastName(), recordMove(inode, timeMillis), timeMillis);
+    tables.snapshots.recordArrival(inode.getFileId(), sourceScope);
     tables.leases.getTree().updateParent(inode.getFileId());
     tables.leases.attachStagedFiles(restored);
     tables.usage.countMove(source, destination);

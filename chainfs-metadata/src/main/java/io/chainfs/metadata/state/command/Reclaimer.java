@@ -185,8 +185,10 @@ public final class Reclaimer {
     int removedCount = 0;
     while (removedCount < children.size() && cost < budget) {
       DirectoryEntry child = children.get(removedCount++);
+      SnapshotScope scope =
+          tables.snapshots.findChildScope(task.getSnapshotScope(), child.getFileId());
       tables.namespace.removeEntry(child, task::getSnapshotScope);
-      cost += releaseInode(child.inode(), task.getSnapshotScope());
+      cost += releaseInode(child.inode(), scope);
     }
     long remainingCount = task.getInode().getChildCount() - removedCount;
     if (remainingCount == 0) {

@@ -106,9 +106,12 @@ public final class Tables {
    * Returns the snapshots that may contain it.
    */
   SnapshotScope unlinkDeletedEntry(ResolvedPath resolved, long timeMillis) throws ChainFsException {
-    namespace.unlinkChild(resolved.requireParent(), resolved.getLastEntry(), timeMillis);
+    DirectoryEntry entry = resolved.getLastEntry();
+    SnapshotScope scope =
+        snapshots.findChildScope(snapshots.findScope(entry.parentId()), entry.getFileId());
+    namespace.unlinkChild(resolved.requireParent(), entry, timeMillis);
     events.recordDeletion(resolved, timeMillis);
-    return snapshots.findScope(resolved.getLastEntry().parentId());
+    return scope;
   }
 
   /** Returns the entry of an open file that is not deleted. */

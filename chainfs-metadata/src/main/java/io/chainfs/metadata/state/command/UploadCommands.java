@@ -196,6 +196,7 @@ final class UploadCommands {
       file = AccessLimits.restrictFile(file, upload.getAccessLimit(), caller.getUser());
     }
     namespace.linkChild(parent, resolved.path().getLastName(), file, timeMillis);
+    tables.snapshots.recordArrival(file.getFileId(), SnapshotScope.getDefaultInstance());
     tables.events.recordChange(EventType.EVENT_CREATE, file.getFileId(), timeMillis);
     return file;
   }

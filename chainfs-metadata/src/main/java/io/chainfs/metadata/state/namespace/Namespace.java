@@ -290,10 +290,12 @@ public final class Namespace {
   /** Stores an entry without updating its parent. */
   public void addEntry(DirectoryEntry entry) {
     storeInode(entry, entry.inode());
-    records.put(
-        Table.INODE_LINKS,
-        Table.INODE_LINKS.createKey(entry.getFileId()),
-        InodeLink.newBuilder().setParentId(entry.parentId()).setName(entry.name()).build());
+    InodeLink.Builder link =
+        InodeLink.newBuilder().setParentId(entry.parentId()).setName(entry.name());
+    if (snapshots.tracksArrivals()) {
+      link.setArrivalEpoch(0);
+    }
+    records.put(Table.INODE_LINKS, Table.INODE_LINKS.createKey(entry.getFileId()), link.build());
   }
 
   /** Removes an entry without updating its parent. */

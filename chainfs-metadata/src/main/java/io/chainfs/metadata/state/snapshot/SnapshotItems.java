@@ -74,6 +74,7 @@ public final class SnapshotItems {
         SnapshotItem.newBuilder()
             .setBlockId(block.getBlockId())
             .setBlockLength(block.getLength())
+            .setRowEpoch(scope.getArrivalEpoch())
             .build();
     if (holder == null || !contains(holder, item)) {
       return false;
@@ -173,9 +174,9 @@ public final class SnapshotItems {
 
   /** Requires that the item was in the live tree until {@code snapshot} or a later one. */
   private static boolean contains(SnapshotRecord snapshot, SnapshotItem item) {
-    return item.getBlockId() == 0
-        ? item.getRowEpoch() < snapshot.getSnapshotId()
-        : BlockIds.getOriginalId(item.getBlockId()) <= snapshot.getLastBlockId();
+    return item.getRowEpoch() < snapshot.getSnapshotId()
+        && (item.getBlockId() == 0
+            || BlockIds.getOriginalId(item.getBlockId()) <= snapshot.getLastBlockId());
   }
 
   private static Key createPrefix(SnapshotRecord snapshot) {

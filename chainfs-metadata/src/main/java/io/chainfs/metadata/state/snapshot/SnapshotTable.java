@@ -121,21 +121,72 @@ public final class SnapshotTable {
    * deleted directory the result is empty, and the directory's {@code ReclaimTask} has the scope.
    */
   public SnapshotScope findScope(long fileId) {
+    InodeLink arrivalLink = InodeLink.getDefaultInstance();
     for (long id = fileId; !liveIdsByRootId.isEmpty(); ) {
       NavigableSet<Long> liveIds = liveIdsByRootId.get(id);
       if (liveIds != null) {
-        return SnapshotScope.newBuilder().setRootId(id).setMaxSnapshotId(liveIds.last()).build();
+        return applyLink(SnapshotScope.newBuilder().setRootId(id).setMaxSnapshotId(liveIds.last()).build(), arrivalLink);
       }
       InodeLink link = findLink(id);
       if (link == null) {
         break;
       }
       if (link.getParentId() == 0) {
-        return link.getSnapshotScope();
+        return applyLink(link.getSnapshotScope(), arrivalLink);
+      }
+      if (!arrivalLink.hasArrivalEpoch()) {
+        arrivalLink = link;
       }
       id = link.getParentId();
     }
     return SnapshotScope.getDefaultInstance();
+  }
+
+  /** Returns the scope of an inode that still has its link, given that of its parent. */
+  public SnapshotScope findChildScope(SnapshotScope parentScope, long childId) {
+    return parentScope.getRootId() == 0
+        ? parentScope
+        : applyLink(parentScope, requireNonNull(findLink(childId)));
+  }
+
+  private static SnapshotScope applyLink(SnapshotScope scope, InodeLink link) {
+    return scope.getRootId() != 0 && link.hasArrivalEpoch()
+        ? scope.toBuilder().setArrivalEpoch(link.getArrivalEpoch()).build()
+        : scope;
+  }
+
+  /**
+   * Returns whether a new link needs an arrival epoch. It must not inherit that of its new parent,
+   * which may have arrived later.
+   */
+  public boolean tracksArrivals() {
+    return !liveIdsByRootId.isEmpty() && counters.getFeatureLevel().recordsArrivalEpochs();
+  }
+
+  /** Runs after an inode that had {@code sourceScope} has got a new link. */
+  public void recordArrival(long fileId, SnapshotScope sourceScope) {
+    if (tracksArrivals()) {
+      storeArrivalEpoch(fileId, getArrivalEpoch(sourceScope));
+    }
+  }
+
+  /** Runs when a file gets the blocks of one that had {@code sourceScope}. */
+  public void mergeArrival(long fileId, SnapshotScope sourceScope) {
+    if (findNewest(sourceScope) != null
+        && sourceScope.getArrivalEpoch() < findScope(fileId).getArrivalEpoch()) {
+      storeArrivalEpoch(fileId, sourceScope.getArrivalEpoch());
+    }
+  }
+
+  private long getArrivalEpoch(SnapshotScope sourceScope) {
+    return findNewest(sourceScope) == null ? getEpoch() : sourceScope.getArrivalEpoch();
+  }
+
+  private void storeArrivalEpoch(long fileId, long epoch) {
+    records.put(
+        Table.INODE_LINKS,
+        Table.INODE_LINKS.createKey(fileId),
+        requireNonNull(findLink(fileId)).toBuilder().setArrivalEpoch(epoch).build());
   }
 
   /** Makes an inode without a parent keep the scope that it had in the live tree. */

@@ -370,6 +370,11 @@ public enum FeatureLevel {
     return isAtLeast(LEVEL_6);
   }
 
+  /** A snapshot retains no block of a file that has entered its tree after it. */
+  public boolean recordsArrivalEpochs() {
+    return isAtLeast(LEVEL_6);
+  }
+
   /** A rename or a restore from the trash sets {@code Inode.move_time_millis}. */
   public boolean recordsMoveTimes() {
     return isAtLeast(LEVEL_6);
