@@ -1,13 +1,13 @@
 package io.chainfs.metadata.state;
 
-import io.chainfs.metadata.state.store.Table;
-import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.chainfs.metadata.message.LogEntry;
 import io.chainfs.metadata.state.command.CommandDispatcher;
 import io.chainfs.metadata.state.command.Reclaimer;
 import io.chainfs.metadata.state.command.Tables;
+import io.chainfs.metadata.state.store.Table;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class DeepDirectoryCostTest {

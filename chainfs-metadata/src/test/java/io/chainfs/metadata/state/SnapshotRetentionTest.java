@@ -1,11 +1,11 @@
 package io.chainfs.metadata.state;
 
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import io.chainfs.metadata.state.store.Table;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.chainfs.metadata.state.store.Table;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class SnapshotRetentionTest {
   @Test

@@ -3,8 +3,8 @@ package io.chainfs.metadata.service.queue;
 import io.chainfs.metadata.message.Command;
 
 /**
- * Estimates the time that a command takes to apply, in ordinary commands. Each new directory
- * has an event with its whole path, and the permissions of its ancestors.
+ * Estimates the time that a command takes to apply, in ordinary commands. Each new directory has an
+ * event with its whole path, and the permissions of its ancestors.
  */
 final class CommandCost {
   /** A command of this cost, which has a path of 64 components, queues with the bulk commands. */

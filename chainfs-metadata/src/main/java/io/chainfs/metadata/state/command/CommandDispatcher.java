@@ -50,7 +50,9 @@ public final class CommandDispatcher {
   public List<CommandResult> applyCommands(LogEntry entry) {
     List<CommandResult> results = new ArrayList<>(entry.getCommandsCount());
     for (Command command : entry.getCommandsList()) {
-      results.add(applyCommand(command, entry.getTimeMillis()));
+      results.add(
+          applyCommand(
+              tables.counters.getFeatureLevel().omitLaterFields(command), entry.getTimeMillis()));
     }
     // Each command adds at most one client, so expiry keeps up with any load.
     retryCache.expireClients(entry.getCommandsCount() + 16);

@@ -1,6 +1,5 @@
 package io.chainfs.metadata.state.command;
 
-import java.util.ArrayList;
 import static io.chainfs.protocol.message.ErrorCode.FILE_NOT_FOUND;
 import static io.chainfs.protocol.message.ErrorCode.INVALID_ARGUMENT;
 import static io.chainfs.protocol.message.EventType.EVENT_APPEND;
@@ -36,6 +35,7 @@ import io.chainfs.protocol.message.PublishRequest;
 import io.chainfs.protocol.message.RenameRequest;
 import io.chainfs.protocol.message.RestoreTrashRequest;
 import io.chainfs.protocol.message.SetAttributesRequest;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 

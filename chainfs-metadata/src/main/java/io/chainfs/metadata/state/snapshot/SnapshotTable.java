@@ -125,7 +125,9 @@ public final class SnapshotTable {
     for (long id = fileId; !liveIdsByRootId.isEmpty(); ) {
       NavigableSet<Long> liveIds = liveIdsByRootId.get(id);
       if (liveIds != null) {
-        return applyLink(SnapshotScope.newBuilder().setRootId(id).setMaxSnapshotId(liveIds.last()).build(), arrivalLink);
+        return applyLink(
+            SnapshotScope.newBuilder().setRootId(id).setMaxSnapshotId(liveIds.last()).build(),
+            arrivalLink);
       }
       InodeLink link = findLink(id);
       if (link == null) {

@@ -50,6 +50,25 @@ public enum FeatureLevel {
         : level;
   }
 
+  /**
+   * Returns {@code command} without the fields of requests that need a higher level. A leader of
+   * release 0.5.0 copies them into the log as unknown fields, and applies the entry without them.
+   */
+  public Command omitLaterFields(Command command) {
+    if (isAtLeast(LEVEL_6)) {
+      return command;
+    }
+    Command.Builder known = command.toBuilder();
+    switch (command.getOperationCase()) {
+      case DELETE -> known.getDeleteBuilder().clearTrashIfWritten().clearRefuseIfWritten();
+      case SET_ATTRIBUTES -> known.getSetAttributesBuilder().clearOriginId();
+      case COMMIT -> known.getCommitBuilder().clearKeepLease().clearModificationTimeMillis();
+      case CHANGE_OBJECT -> known.getChangeObjectBuilder().clearUseTrash().clearAccessLimit();
+      default -> {}
+    }
+    return known.build();
+  }
+
   private static FeatureLevel getOperationLevel(Command command) {
     return switch (command.getOperationCase()) {
       case APPEND_STAGED, EXPIRE_EVENTS, SET_STANDBY, UPDATE_REPLICATION -> LEVEL_5;
