@@ -10,6 +10,25 @@
 - **Rejected.** Marking the replica as damaged at the verification: all three were intact, and the file would have been reported as missing.
 - **Tests.** `JournalDamageTest` and `DamagedJournalScenarioTest`. `StoreFaultTest`'s lost journal now has a zeroed page, because a flipped data bit no longer loses it.
 - **Cost.** A node with a damaged journal waits for `accept-directories`. Each shard reads up to its replay range per hour.
-- **Open.** A batch whose header or state records are destroyed may have held a stamp or the last bytes of any open replica, so the node gives up all of them. `openReplicaOutlastsALostBatchOfAnotherReplica` is an expected failure. A log is lost only if that happens on all three nodes between two verifications, and all three restart.
-- **Why replay cannot fix it.** Later contiguous records of a replica prove that it lost no bytes, but not that it lost no stamp: a journal whose destroyed page held a fence equals one whose page held another replica's data.
-  Keeping the replica would let a fenced writer append. A fix needs each state record in two batches, and a loss that is reported for single replicas; neither was built.
+
+## A destroyed batch cost every open replica of its node
+
+- **Cause.** A batch whose header or state records were destroyed may have held a stamp or the last bytes of any open replica. Later contiguous records prove that a replica lost no bytes, but not that it lost no fence, so replay alone could not fix it.
+- **Fix.** From level 6, each batch starts with a `BatchOutline` of its predecessor: its state records, and 15 bytes for each data record. Replay applies the outline, and takes from the damaged batch each data record whose own checksum holds.
+  A replica that lost a record keeps its stamp, its length and its other chunks. It stays intact if its file has since received those bytes. The node needs no operator.
+- **Rejected by reasoning.** A running digest of all records says only whether something is lost. Entries without the block offset would accept an older record at the same position of a recycled segment.
+- **Tests.** `openReplicaOutlastsALostBatchOfAnotherReplica` was the expected failure, and now raises the format first. `noZeroedPageChangesALengthOrAStampOrGivesWrongBytes` zeroes each page in turn, and `logOutlastsADestroyedBatchOnEachMember` runs on the simulated cluster.
+- **Cost.** 21 bytes per batch, 15 per data record, and each state record twice. No real disk was timed.
+  With entries of 16 bytes, `OverloadScenarioTest.greedyClientGetsTheSpareCapacityAndKeepsQueuesShort` failed for the disk, with a p99 of 14.4 ms against its limit of 13.7. Over ten seeds, that p99 was 10.3 to 14.4 ms with outlines and 10.1 to 12.6 without, with means of 11.8 and 11.1.
+  The test is unchanged, and passes with 15 bytes. One byte cannot explain that, so its result is partly chance.
+- **Open.** These still give up the open replicas of all shards, and wait for an operator: two adjacent damaged batches, a damaged checkpoint, the loss of a shard's last batch that shard 0 has recorded, and any destroyed batch from before the finalization.
+  `JournalDamageTest` and `ShardedStoreTest` have an expected failure each. Confining such a loss to its shard was not built: `journal_lost` makes the leader invalidate every open replica of the node, so it needs a list of shards in the replicated registration, and in the journal until then.
+
+## A rewrite discarded the intact chunks of a damaged replica
+
+- **Found by** a model tester. One bit of a closed log changed on each node, in different chunks. After `storage.rewrite.delay` the whole block was missing.
+- **Cause.** A rewrite or relocation that met a damaged record dropped all bytes that the file lacked, to free their segments. The three nodes count from the same seal, so repair had about a second.
+- **Fix.** The rewrite reads the intact records, and writes each chunk that lacks a byte with an inverted checksum. The replica is damaged, and its file is an ordinary source of chunks. A failed relocation starts a rewrite.
+- **Rejected by reasoning.** Keeping the extents until the leader deletes the replica: one block without a repair target would pin segments for good.
+- **Tests.** `rewriteKeepsTheIntactChunksOfADamagedReplica` and `relocationKeepsTheIntactChunksOfADamagedReplica` failed before.
+- **Limits.** A damaged record header also costs the earlier records of its extent, up to 256 KiB. An open replica whose partial last chunk is damaged still drops that chunk when it is relocated.

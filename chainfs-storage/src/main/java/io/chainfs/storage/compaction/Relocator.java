@@ -6,6 +6,8 @@ import io.chainfs.storage.disk.Disk;
 import io.chainfs.storage.log.LogRange;
 import io.chainfs.storage.replica.ReplicaContent;
 import io.chainfs.storage.replica.ReplicaWriter;
+import io.chainfs.storage.replica.StoredReplica;
+import io.chainfs.storage.volume.ReplicaFile;
 import io.chainfs.storage.volume.Volume;
 import io.chainfs.storage.volume.WorkClass;
 import io.chainfs.transport.EventLoop;
@@ -82,7 +84,12 @@ public final class Relocator {
       loadingWriters.remove(writer);
       range.release();
       ReplicaBuffer buffer = writer.getContent().getBuffer();
-      if (error != null) {
+      if (error != null
+          && StoredReplica.provesDamage(error)
+          && range.getStart() < ReplicaFile.roundDownToChunk(writer.getLength())) {
+        // A rewrite keeps the intact chunks.
+        writer.requestRewrite(writer.getLength());
+      } else if (error != null) {
         writer.getReplica().onCompactionError(error);
       } else if (writer.getUnwrittenBytes() > 0
           && buffer.getStart() == range.getStart() + range.getLength()) {

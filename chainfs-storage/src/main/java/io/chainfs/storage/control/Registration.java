@@ -48,7 +48,7 @@ final class Registration {
   private final Settings settings;
   private final String kernelBootId;
   private final NodeDirectories directories;
-  private boolean largeBatchesAllowed;
+  private boolean raisedFormatUsed;
 
   Registration(
       EventLoop loop,
@@ -132,14 +132,18 @@ final class Registration {
   /** Requires an accepted node. Completes when its files have the level's format version. */
   CompletableFuture<Void> recordFeatureLevel(Authority authority) {
     return authority.getFeatureLevel() >= FormatVersion.RAISING_FEATURE_LEVEL
-        ? store.raiseFormatVersion().thenRun(this::allowLargeBatches)
+        ? store.raiseFormatVersion().thenRun(this::useRaisedFormat)
         : CompletableFuture.completedFuture(null);
   }
 
-  private void allowLargeBatches() {
-    if (!largeBatchesAllowed) {
-      largeBatchesAllowed = true;
-      shards.runOnAll(shard -> shard.getStore().allowLargeBatches());
+  private void useRaisedFormat() {
+    if (!raisedFormatUsed) {
+      raisedFormatUsed = true;
+      shards.runOnAll(
+          shard -> {
+            shard.getStore().allowLargeBatches();
+            shard.getStore().enableBatchOutlines();
+          });
     }
   }
 

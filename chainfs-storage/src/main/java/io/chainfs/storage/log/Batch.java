@@ -24,6 +24,7 @@ final class Batch {
   private int[] dataRecordIndexes = new int[16];
   private int dataRecordCount;
   private int capacity;
+  private int outlinesEndIndex;
   private int paddedBytes;
   private long address;
   private long sequence;
@@ -37,6 +38,16 @@ final class Batch {
     address = newAddress;
     capacity = Math.min(maxBytes, memory.capacity());
     content.writerIndex(BatchHeader.BYTES);
+    outlinesEndIndex = BatchHeader.BYTES;
+  }
+
+  /** Consumes {@code outlines}, which precede all other records. */
+  void addOutlines(ByteBuf outlines) {
+    outlinesEndIndex = content.writeBytes(outlines).writerIndex();
+  }
+
+  int getOutlinesEndIndex() {
+    return outlinesEndIndex;
   }
 
   int getMemoryBytes() {
@@ -66,6 +77,10 @@ final class Batch {
 
   int getDataRecordCount() {
     return dataRecordCount;
+  }
+
+  int getDataRecordIndex(int recordNumber) {
+    return dataRecordIndexes[recordNumber];
   }
 
   void addObserver(SegmentedLog.Observer observer, int value) {

@@ -4,6 +4,7 @@ import io.chainfs.storage.disk.CorruptDataException;
 import io.chainfs.storage.disk.Directory;
 import io.chainfs.storage.disk.Disk;
 import io.chainfs.storage.disk.DiskFile;
+import java.io.EOFException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.BitSet;
@@ -34,8 +35,8 @@ public final class LogRange {
   private final int start;
   private final int end;
   private final long[] lastAddresses;
+  private final int[] endOffsets;
   private final BitSet prefetchedExtents = new BitSet();
-  private final int indexedEnd;
   private final CRC32C checksum = new CRC32C();
   private ByteBuffer record = ByteBuffer.allocate(Disk.PAGE_BYTES);
   private int readCount;
@@ -59,10 +60,11 @@ public final class LogRange {
     int firstIndex = extents.countExtentsBefore(start);
     int lastIndex =
         Objects.checkIndex(extents.countExtentsBefore(end - 1), extents.getExtentCount());
-    indexedEnd = extents.getEndOffset(lastIndex);
     lastAddresses = new long[lastIndex - firstIndex + 1];
+    endOffsets = new int[lastAddresses.length];
     for (int index = 0; index < lastAddresses.length; index++) {
       lastAddresses[index] = extents.getLastAddress(firstIndex + index);
+      endOffsets[index] = extents.getEndOffset(firstIndex + index);
       int segmentNumber = LogLayout.getSegmentNumber(lastAddresses[index]);
       segments.retainSegment(segmentNumber);
       prefetchedExtents.set(index, segments.recordExtentRead(segmentNumber));
@@ -87,7 +89,7 @@ public final class LogRange {
    * @throws CorruptDataException if a record is damaged or is not the one that the index expects
    */
   public void readBytes(ByteBuffer destination, Directory.Mode mode) throws IOException {
-    int remainingEnd = indexedEnd;
+    int remainingEnd = endOffsets[endOffsets.length - 1];
     for (int index = lastAddresses.length - 1; index >= 0; index--) {
       String name = layout.getSegmentName(LogLayout.getSegmentNumber(lastAddresses[index]));
       try (DiskFile file = directory.open(name, mode)) {
@@ -122,6 +124,35 @@ public final class LogRange {
     }
   }
 
+  /**
+   * Like {@link #readBytes}, but continues after damage. Returns the indexes in {@code destination}
+   * that no intact record has filled.
+   */
+  public BitSet readIntactBytes(ByteBuffer destination) throws IOException {
+    BitSet lostIndexes = new BitSet();
+    lostIndexes.set(0, getLength());
+    for (int index = 0; index < lastAddresses.length; index++) {
+      String name = layout.getSegmentName(LogLayout.getSegmentNumber(lastAddresses[index]));
+      try (DiskFile file = directory.open(name, Directory.Mode.READ)) {
+        int offset = LogLayout.getOffset(lastAddresses[index]);
+        int recordEnd = endOffsets[index];
+        while (offset >= 0 && recordEnd > start && readUnverifiedRecord(file, offset, recordEnd)) {
+          int recordStart = record.getInt(DataRecord.BLOCK_OFFSET_INDEX);
+          if (recordStart < end && hasValidChecksum()) {
+            copyPayload(destination, recordEnd);
+            lostIndexes.clear(
+                Math.max(start, recordStart) - start, Math.min(end, recordEnd) - start);
+          }
+          recordEnd = recordStart;
+          offset = record.getInt(DataRecord.PREVIOUS_INDEX);
+        }
+      } catch (EOFException beyondSegment) {
+        // A damaged header has ended this extent, whose remaining bytes count as lost.
+      }
+    }
+    return lostIndexes;
+  }
+
   /** Runs on the event loop. */
   public void release() {
     segments.recordReads(readCount);
@@ -131,6 +162,27 @@ public final class LogRange {
   }
 
   private boolean readRecord(DiskFile file, int offset, int expectedEnd) throws IOException {
+    if (!readUnverifiedRecord(file, offset, expectedEnd)) {
+      return false;
+    }
+    if (hasValidChecksum()) {
+      return true;
+    }
+    // A damaged record after the range only leads to its predecessor, which is verified in turn.
+    int previousOffset = record.getInt(DataRecord.PREVIOUS_INDEX);
+    return record.getInt(DataRecord.BLOCK_OFFSET_INDEX) >= end
+        && previousOffset >= DataRecord.NO_PREVIOUS_RECORD
+        && previousOffset < offset;
+  }
+
+  private boolean hasValidChecksum() {
+    return record.getInt(DataRecord.CHECKSUM_INDEX)
+        == DataRecord.computeChecksum(checksum, record, 0);
+  }
+
+  /** Returns false unless the header is that of the expected record. */
+  private boolean readUnverifiedRecord(DiskFile file, int offset, int expectedEnd)
+      throws IOException {
     int pageBytes = Disk.PAGE_BYTES - offset % Disk.PAGE_BYTES;
     int readBytes = Math.max(DataRecord.HEADER_BYTES, pageBytes);
     file.read(offset, record.clear().limit(readBytes));
@@ -150,15 +202,7 @@ public final class LogRange {
       file.read((long) offset + readBytes, record.limit(recordBytes));
       readCount++;
     }
-    if (record.getInt(DataRecord.CHECKSUM_INDEX)
-        == DataRecord.computeChecksum(checksum, record, 0)) {
-      return true;
-    }
-    // A damaged record after the range only leads to its predecessor, which is verified in turn.
-    int previousOffset = record.getInt(DataRecord.PREVIOUS_INDEX);
-    return expectedEnd - length >= end
-        && previousOffset >= DataRecord.NO_PREVIOUS_RECORD
-        && previousOffset < offset;
+    return true;
   }
 
   /** Returns the block offset of the record. */

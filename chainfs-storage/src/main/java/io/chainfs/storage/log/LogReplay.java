@@ -179,12 +179,14 @@ public final class LogReplay {
       }
       RecordCodec.decodeRecords(previous, previousAddress, handler, false);
       previous.clear();
-      boolean adjacent =
-          header != null
-              && nextAddress.getAsLong()
-                  == oldLayout.normalizeAddress(
-                      address + BatchHeader.getPaddedBytes(header.payloadBytes()));
-      replayDamagedBatch(header, payload, address, adjacent, handler);
+      if (!replayOutline(oldLayout, checkpoint.salt(), address, nextAddress.getAsLong(), handler)) {
+        boolean adjacent =
+            header != null
+                && nextAddress.getAsLong()
+                    == oldLayout.normalizeAddress(
+                        address + BatchHeader.getPaddedBytes(header.payloadBytes()));
+        replayDamagedBatch(header, payload, address, adjacent, handler);
+      }
       address = nextAddress.getAsLong();
     }
 
@@ -198,6 +200,54 @@ public final class LogReplay {
     }
   }
 
+  /** Returns false unless an outline describes all that lies between the two addresses. */
+  private boolean replayOutline(
+      LogLayout oldLayout, long salt, long address, long nextAddress, ReplayHandler handler)
+      throws IOException {
+    BatchOutline outline = findOutline(oldLayout, salt, address, nextAddress);
+    if (outline == null
+        || oldLayout.normalizeAddress(address + outline.getPaddedBytes()) != nextAddress) {
+      return false;
+    }
+    byte[] batch = new byte[outline.getPaddedBytes()];
+    try (DiskFile file = openSegment(oldLayout, LogLayout.getSegmentNumber(address))) {
+      file.read(LogLayout.getOffset(address), ByteBuffer.wrap(batch));
+    }
+    outline.replayRecords(Unpooled.wrappedBuffer(batch), handler);
+    LOG.warn("{}, but a later batch repeats its state records", describeDamage(address));
+    return true;
+  }
+
+  /** Reads the intact batches from {@code nextAddress} to the first one of the next segment. */
+  private @Nullable BatchOutline findOutline(
+      LogLayout oldLayout, long salt, long address, long nextAddress) throws IOException {
+    ByteBuf payload = Unpooled.wrappedBuffer(new byte[oldLayout.getLargeBatchCapacity()]);
+    long lastAddress = LogLayout.toAddress(LogLayout.getSegmentNumber(address) + 1, 0);
+    for (long laterAddress = nextAddress; laterAddress <= lastAddress; ) {
+      try (DiskFile file = openSegment(oldLayout, LogLayout.getSegmentNumber(laterAddress))) {
+        BatchHeader header = readBatch(file, salt, laterAddress, payload);
+        if (header == null || !header.matchesPayload(payload)) {
+          return null;
+        }
+      }
+      BatchOutline outline = BatchOutline.findOutline(payload, address);
+      if (outline != null) {
+        return outline;
+      }
+      laterAddress =
+          oldLayout.normalizeAddress(
+              laterAddress + BatchHeader.getPaddedBytes(payload.readableBytes()));
+    }
+    return null;
+  }
+
+  private String describeDamage(long address) {
+    return "%s is corrupt before the log's tail, at offset=%d"
+        .formatted(
+            layout.getSegmentName(LogLayout.getSegmentNumber(address)),
+            LogLayout.getOffset(address));
+  }
+
   /**
    * @param adjacent whether the next batch that replay has found directly follows this one
    */
@@ -208,11 +258,7 @@ public final class LogReplay {
       boolean adjacent,
       ReplayHandler handler)
       throws IOException {
-    String damage =
-        "%s is corrupt before the log's tail, at offset=%d"
-            .formatted(
-                layout.getSegmentName(LogLayout.getSegmentNumber(address)),
-                LogLayout.getOffset(address));
+    String damage = describeDamage(address);
     if (header != null
         && DamagedBatch.replayRecords(header, payload, address + BatchHeader.BYTES, handler)
         && adjacent) {

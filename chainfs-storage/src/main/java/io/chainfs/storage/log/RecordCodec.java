@@ -177,7 +177,8 @@ final class RecordCodec implements RecordHandler {
         payload.getInt(start + DataRecord.PREVIOUS_INDEX) == DataRecord.NO_PREVIOUS_RECORD);
   }
 
-  private static Consumer<ReplayHandler> decodeRecord(int type, long key, ByteBuf input)
+  /** Reads the body of a record that is no data record. */
+  static Consumer<ReplayHandler> decodeRecord(int type, long key, ByteBuf input)
       throws ChainFsException {
     return switch (type) {
       case CREATE -> {
@@ -228,6 +229,10 @@ final class RecordCodec implements RecordHandler {
       case VOLUME -> {
         long sequence = input.readLong();
         yield handler -> handler.setVolumeSequence(key, sequence);
+      }
+      case BatchOutline.TYPE -> {
+        input.skipBytes(input.readInt());
+        yield handler -> {};
       }
       // The batch's checksum is valid, so this is no damage.
       default ->

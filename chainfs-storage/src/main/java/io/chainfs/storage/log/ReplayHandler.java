@@ -18,6 +18,9 @@ public interface ReplayHandler extends RecordHandler {
    */
   boolean markRecordDamaged(long instanceId, int blockOffset, int length);
 
+  /** The data record at {@code address}, which ended at {@code endOffset}, is unreadable. */
+  void appendLostBytes(long instanceId, int endOffset, long address);
+
   /** A relocation follows, which repeats all bytes that the replica's file lacks. */
   void discardLoggedBytes(long instanceId);
 

@@ -41,7 +41,13 @@
  *                 length (2), cluster ID
  * 15 Shard        shard index (8), sequence number (8)
  * 16 Demotion     instance ID, new replica ID (8)
+ * 17 Outline      address of a batch, length of the rest (4), index in that batch of the first
+ *                 record that is no outline (4), index of its padding (4), those records
  * </pre>
+ *
+ * <p>From feature level 6, a batch starts with the outline of its predecessor. In an outline, a
+ * data record has only a set bit, a relocation bit and its length (3), its instance ID and its
+ * block offset (4).
  *
  * <p>A record of another type in an intact batch stops the node, because a later release wrote it.
  *

@@ -126,6 +126,9 @@ public final class Reconciler {
   private void reconcileLoggedBytes(
       ReplayedReplica replica, JournalState journalState, Set<Integer> segmentNumbers) {
     replica.content.truncated |= state.mayBeTruncated(replica.name.instanceId());
+    if (replica.lostEndOffset > replica.content.fileLength) {
+      markDamaged(replica, "a log record is unreadable");
+    }
     if (!segmentNumbers.containsAll(replica.content.extents.listSegmentNumbers())) {
       if (getHealth(replica.name) == Health.DAMAGED) {
         replica.content.discardDamagedSuffix(); // It was given up, and its segments were recycled.

@@ -33,6 +33,9 @@ public final class ReplayedState implements ReplayHandler {
     /** Its file or one of its log segments was not found. */
     boolean missing;
 
+    /** The end of its last unreadable record, which is harmless if the file has those bytes. */
+    int lostEndOffset;
+
     private ReplayedReplica(ReplicaFileName name, ReplicaContent content) {
       this.name = name;
       this.content = content;
@@ -139,6 +142,18 @@ public final class ReplayedState implements ReplayHandler {
   }
 
   @Override
+  public void appendLostBytes(long instanceId, int endOffset, long address) {
+    ReplayedReplica replica = replicasByInstanceId.get(instanceId);
+    if (replica != null) {
+      replica.lostEndOffset = Math.max(replica.lostEndOffset, endOffset);
+      // A new extent keeps the earlier records readable. A merged record adds no bytes.
+      if (endOffset > replica.content.buffer.getEnd()) {
+        addRecord(replica.content, address, endOffset, true);
+      }
+    }
+  }
+
+  @Override
   public void addExtent(long instanceId, long lastAddress, int endOffset) {
     updateContent(instanceId, content -> addRecord(content, lastAddress, endOffset, true));
   }
@@ -152,7 +167,11 @@ public final class ReplayedState implements ReplayHandler {
 
   @Override
   public void discardLoggedBytes(long instanceId) {
-    updateContent(instanceId, ReplicaContent::truncateToFile);
+    ReplayedReplica replica = replicasByInstanceId.get(instanceId);
+    if (replica != null) {
+      replica.content.truncateToFile();
+      replica.lostEndOffset = 0;
+    }
   }
 
   @Override

@@ -1,6 +1,8 @@
 package io.chainfs.storage.replica;
 
+import io.chainfs.protocol.Checksums;
 import io.chainfs.storage.cache.RetainedRange;
+import io.chainfs.storage.disk.CorruptDataException;
 import io.chainfs.storage.disk.Directory;
 import io.chainfs.storage.disk.DiskFile;
 import io.chainfs.storage.log.LogRange;
@@ -12,6 +14,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.NoSuchFileException;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -28,6 +31,9 @@ final class ReplicaWrite {
 
   /** Concerns this replica alone, whereas an exception of {@link #run} fails the volume. */
   private @Nullable IOException replicaError;
+
+  /** The indexes of this write's chunks whose log records are damaged. */
+  private final BitSet lostChunks = new BitSet();
 
   private boolean written;
 
@@ -63,7 +69,7 @@ final class ReplicaWrite {
     if (logged != null) {
       data.add(ByteBuffer.allocate(logged.getLength()));
       try {
-        logged.readBytes(data.get(0), Directory.Mode.READ);
+        readLoggedBytes(logged, data.get(0));
       } catch (IOException error) {
         replicaError = error;
         return;
@@ -82,13 +88,24 @@ final class ReplicaWrite {
     }
     try (DiskFile file = directory.open(openName, mode)) {
       pendingChecksums =
-          new ReplicaFile(file, storageId, name).append(start, pendingChecksums, data, last);
+          new ReplicaFile(file, storageId, name)
+              .append(start, pendingChecksums, data, lostChunks, last);
       file.sync();
     }
     if (last) {
       directory.rename(openName, name.toString());
     }
     written = true;
+  }
+
+  /** The file gets the intact chunks of a damaged range, because a repair may need them. */
+  private void readLoggedBytes(LogRange range, ByteBuffer destination) throws IOException {
+    try {
+      range.readBytes(destination, Directory.Mode.READ);
+    } catch (CorruptDataException | EOFException damage) {
+      range.readIntactBytes(destination).stream()
+          .forEach(index -> lostChunks.set(index / Checksums.CHUNK_BYTES));
+    }
   }
 
   /** Opening for a write would replace a missing file with an empty one, which proves damage. */
@@ -130,6 +147,13 @@ final class ReplicaWrite {
     buffered.release();
     if (logged != null) {
       logged.release();
+    }
+    if (!lostChunks.isEmpty()) {
+      writer
+          .getReplica()
+          .markDamaged(
+              "the log record of offset=%d is corrupt"
+                  .formatted(start + lostChunks.nextSetBit(0) * Checksums.CHUNK_BYTES));
     }
     if (written && synced) {
       writer.applyWrite(start + getLength(), pendingChecksums, last);

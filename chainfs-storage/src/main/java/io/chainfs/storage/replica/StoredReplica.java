@@ -230,7 +230,7 @@ public final class StoredReplica implements Replica {
   }
 
   /** Returns whether an error shows a wrong checksum or length. */
-  static boolean provesDamage(IOException error) {
+  public static boolean provesDamage(IOException error) {
     return error instanceof CorruptDataException || error instanceof EOFException;
   }
 

@@ -37,6 +37,9 @@ final class MemoryBudgets {
   /** The log's batches, and the last read and copies, which may exceed their budgets. */
   private static final long BYTES_PER_SHARD = 24 * MIB;
 
+  /** Four closed batches of 4 MiB saturate a log, and one more is open. */
+  private static final long LARGE_BATCH_BYTES_PER_SHARD = 20 * MIB;
+
   /** An aligned buffer, and the JDK's copy of a heap buffer. */
   private static final long BYTES_PER_DISK_THREAD = 2 * MIB;
 
@@ -91,6 +94,9 @@ final class MemoryBudgets {
     double bytes =
         BASE_BYTES
             + shardCount * BYTES_PER_SHARD
+            + (StoreSettings.allowsLargeBatches(settings, shardCount)
+                ? shardCount * LARGE_BATCH_BYTES_PER_SHARD
+                : 0)
             + directoryCount * 2L * settings.get(StoreSettings.DISK_THREADS) * BYTES_PER_DISK_THREAD
             + settings.get(CACHE_SIZE)
             + partitionCount * StoreSettings.getPartitionBufferBytes(settings, partitionCount)

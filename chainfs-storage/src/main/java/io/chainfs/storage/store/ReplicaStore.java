@@ -91,6 +91,12 @@ public interface ReplicaStore {
   /** Requires that {@link #raiseFormatVersion} of shard 0 has completed. */
   void allowLargeBatches();
 
+  /**
+   * Confines the damage of a later batch to the bytes in it. Requires that {@link
+   * #raiseFormatVersion} of shard 0 has completed.
+   */
+  void enableBatchOutlines();
+
   /** Returns the highest metadata log index that is durably recorded. */
   long getWitnessedLogIndex();
 

@@ -69,6 +69,7 @@ final class ShardStore implements ReplicaStore, SegmentedLog.Listener, StoredRep
   private final NodeStateRecorder nodeState;
   private final UnfinalizedReplicas unfinalized;
   private final JournalBudget journalBudget;
+  private final boolean largeBatchesFit;
   private final Compactor compactor;
   private final FinalizationBacklog backlog;
   private final ReplicaReader reader;
@@ -121,6 +122,7 @@ final class ShardStore implements ReplicaStore, SegmentedLog.Listener, StoredRep
     nodeState = new NodeStateRecorder(loop, log, storageId, volumes, initialState);
     directories =
         new NodeDirectories(journal, journalOnSeparateMount, knownNodes, volumes, nodeState);
+    largeBatchesFit = StoreSettings.allowsLargeBatches(settings, shardCount);
     long cacheBytes = settings.get(StoreSettings.CACHE_SIZE) / shardCount;
     unfinalized = new UnfinalizedReplicas(loop::nanoTime, cacheBytes);
     journalBudget =
@@ -345,7 +347,14 @@ final class ShardStore implements ReplicaStore, SegmentedLog.Listener, StoredRep
 
   @Override
   public void allowLargeBatches() {
-    log.allowLargeBatches();
+    if (largeBatchesFit) {
+      log.allowLargeBatches();
+    }
+  }
+
+  @Override
+  public void enableBatchOutlines() {
+    log.enableOutlines();
   }
 
   private void useRaisedFormat() {

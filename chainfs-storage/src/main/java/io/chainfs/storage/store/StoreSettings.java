@@ -122,6 +122,8 @@ public final class StoreSettings {
   /** Keeps the writes of one bulk stream running, however many partitions share the buffer. */
   private static final long MIN_PARTITION_BUFFER_BYTES = 8 << 20;
 
+  private static final long MIN_LARGE_BATCH_CACHE_BYTES = 32 << 20;
+
   private StoreSettings() {}
 
   /** Returns the part of {@link #BUFFER_SIZE} for one shard and data directory. */
@@ -129,6 +131,11 @@ public final class StoreSettings {
     long bufferBytes = settings.get(BUFFER_SIZE);
     return Math.max(
         bufferBytes / partitionCount, Math.min(bufferBytes, MIN_PARTITION_BUFFER_BYTES));
+  }
+
+  /** A node whose cache had to shrink this far has no memory for large journal batches. */
+  public static boolean allowsLargeBatches(Settings settings, int shardCount) {
+    return settings.get(CACHE_SIZE) / shardCount >= MIN_LARGE_BATCH_CACHE_BYTES;
   }
 
   /** Returns the journal's directory, or an empty string if no directory is set. */

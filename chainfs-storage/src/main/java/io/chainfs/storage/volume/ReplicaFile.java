@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.zip.CRC32C;
 
@@ -83,11 +84,15 @@ public final class ReplicaFile {
   /**
    * Writes data at the chunk boundary {@code start}, and returns the new pending checksums.
    *
+   * @param lostChunks the indexes of the chunks in {@code data} that get a wrong checksum, so that
+   *     no read returns them
    * @param last completes the file. Otherwise {@code data} must end at a chunk boundary.
    */
-  public int[] append(int start, int[] pendingChecksums, List<ByteBuffer> data, boolean last)
+  public int[] append(
+      int start, int[] pendingChecksums, List<ByteBuffer> data, BitSet lostChunks, boolean last)
       throws IOException {
     int[] added = computeChecksums(data);
+    lostChunks.stream().forEach(index -> added[index] = ~added[index]);
     int[] pending =
         concatenateChecksums(pendingChecksums, added, pendingChecksums.length + added.length);
     List<ByteBuffer> sources = new ArrayList<>();

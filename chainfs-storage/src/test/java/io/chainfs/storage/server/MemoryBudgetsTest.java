@@ -39,6 +39,20 @@ class MemoryBudgetsTest {
         .isBetween(limitMebibytes * MIB / 5, limitMebibytes * MIB * 3 / 4);
   }
 
+  @ParameterizedTest
+  @CsvSource({"1, 128", "4, 512", "8, 512", "8, 700", "8, 1024"})
+  void journalBatchesFitBesideTheBudgets(int shardCount, long limitMebibytes) {
+    Settings fitted = MemoryBudgets.fitToLimit(defaults, shardCount, limitMebibytes * MIB);
+
+    long shardBytes = (StoreSettings.allowsLargeBatches(fitted, shardCount) ? 44 : 24) * MIB;
+    assertThat(
+            fitted.get(StoreSettings.CACHE_SIZE)
+                + fitted.get(StoreSettings.BUFFER_SIZE)
+                + fitted.get(NodeSettings.READ_BUFFER_SIZE)
+                + shardCount * (shardBytes + 2 * fitted.get(NodeSettings.TRANSFER_BUFFER_SIZE)))
+        .isLessThan(limitMebibytes * MIB * 4 / 5);
+  }
+
   @Test
   void insufficientLimitIsRefusedWithTheRequiredOne() {
     assertThatThrownBy(() -> MemoryBudgets.fitToLimit(defaults, 8, 128 * MIB))

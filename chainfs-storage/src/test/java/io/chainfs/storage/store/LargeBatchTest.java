@@ -29,6 +29,16 @@ class LargeBatchTest {
   }
 
   @Test
+  void nodeWithASmallCacheKeepsSmallBatches() throws ChainFsException {
+    fixture.settings.put("storage.cache.size", "15MiB");
+    fixture.closeStore();
+    fixture.startStore();
+    allowLargeBatches();
+
+    assertThat(countWritesOfBacklog()).isGreaterThan(BACKLOG_BYTES / (512 << 10));
+  }
+
+  @Test
   void backlogTakesFewWritesAndIsReplayed() throws ChainFsException {
     allowLargeBatches();
 

@@ -13,6 +13,7 @@ import io.chainfs.storage.volume.VolumeMarker;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
@@ -92,7 +93,7 @@ class MigrationTest {
       List<ByteBuffer> data = List.of(StoreFixture.createContent(1, 0, FILE_LENGTH).nioBuffer());
       int[] checksums =
           new ReplicaFile(file, Version1Image.STORAGE_ID, name)
-              .append(0, ReplicaFile.NO_CHECKSUMS, data, false);
+              .append(0, ReplicaFile.NO_CHECKSUMS, data, new BitSet(), false);
       file.sync();
       new VolumeMarker(Version1Image.STORAGE_ID, 5, 1, 0, "old", false).write(directory);
       return checksums;

@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertThrows;
 
 import io.chainfs.protocol.ChainFsException;
 import io.chainfs.protocol.Shards;
+import io.chainfs.testing.ExpectedFailure;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -36,6 +37,18 @@ class ShardedStoreTest {
     }
     ReplicaStore other = fixture.stores.get((Shards.getShardIndex(10, 3) + 1) % 3);
     assertThrows(ChainFsException.class, () -> other.createReplica(10, 10, 1));
+  }
+
+  @Test
+  @ExpectedFailure("replicaId=2 is available")
+  void openReplicaOutlastsTheLostCheckpointOfAnotherShard() throws Exception {
+    assertThat(Shards.getShardIndex(2, 3)).isNotEqualTo(1);
+    fixture.createReplica(2, 300, false);
+    fixture.losePower();
+    fixture.journalDisk.flipBit("checkpoint-1", 0);
+    fixture.openStore();
+
+    fixture.assertIntact(2, 300);
   }
 
   @Test
