@@ -13,12 +13,14 @@ import io.chainfs.protocol.message.OpenWriterResponse;
 import io.chainfs.protocol.message.Pipeline;
 import io.chainfs.protocol.message.ReplicaLocation;
 import io.chainfs.protocol.message.SuspectLink;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -161,6 +163,28 @@ class PlacementTest {
     }
     assertThat(chains)
         .allMatch(chain -> firstSide.containsAll(chain) || Collections.disjoint(firstSide, chain));
+  }
+
+  /** Only the links of the first logs have been measured, so their nodes are the only side. */
+  @Test
+  void failedLinkAtTheStartOfALoadCausesNoHotSpot() {
+    LeaderFixture cluster = new LeaderFixture(0);
+    cluster.addNodes(400, node -> node.rack = "rack-" + node.storageId % 20);
+    for (int index = 0; index < 3; index++) {
+      cluster.nodes.get(index).downstreamPeers.add(cluster.nodes.get(index + 1));
+    }
+    FakeStorageNode upstream = cluster.nodes.get(10);
+    upstream.downstreamPeers.add(cluster.nodes.get(11));
+    upstream.unreachablePeers.add(cluster.nodes.get(11));
+    cluster.simulation.runUntil(() -> upstream.instructions.getRunProbes());
+    cluster.simulation.runFor(Duration.ofMillis(400));
+
+    Map<FakeStorageNode, Long> chainCounts =
+        placeChains(cluster, 2000).stream()
+            .flatMap(List::stream)
+            .collect(Collectors.groupingBy(node -> node, Collectors.counting()));
+
+    assertThat(Collections.max(chainCounts.values())).as("the mean is 15").isLessThan(60);
   }
 
   @Test

@@ -103,6 +103,12 @@ public final class LinkGraph {
     return partitioned && partitionStartMillis <= registry.getCurrentSampleStartMillis();
   }
 
+  /** Returns whether at least half of the serving nodes belong to {@link #listSides}. */
+  public boolean areMostNodesOnSides() {
+    return 2L * sides.stream().mapToInt(Set::size).sum()
+        >= registry.getNodes().stream().filter(Node::isServing).count();
+  }
+
   /** Returns whether a partition has put the nodes on different sides. */
   public boolean areSeparated(Node node, Node peer) {
     return partitioned && !components.getOrDefault(node, Set.of()).contains(peer);

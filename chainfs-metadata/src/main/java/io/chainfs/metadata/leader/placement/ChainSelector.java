@@ -63,12 +63,27 @@ final class ChainSelector {
       if (chain.isEmpty() && graph.areSidesComplete()) {
         chain = findFallbackChain(constraints, sides);
       }
-      if (!chain.isEmpty()) {
+      if (!chain.isEmpty() && !overloadsSmallSides(chain, constraints)) {
         return chain;
       }
     }
     List<Node> chain = findLinkedChain(constraints, preference, LinkGraph::isUsable);
     return chain.isEmpty() ? fallback.chooseChain(constraints, /* forWriter= */ true) : chain;
+  }
+
+  /**
+   * One failed link suggests a partition, whose first sides are the few nodes that have reported a
+   * working link. They take no more than their share, until all nodes have had time to report and
+   * the writer has itself met a failure.
+   */
+  private boolean overloadsSmallSides(List<Node> chain, Constraints constraints) {
+    if (graph.areMostNodesOnSides()
+        || (graph.areSidesComplete() && !constraints.suspects().isEmpty())) {
+      return false;
+    }
+    return chain.stream()
+        .filter(node -> !constraints.holders().contains(node))
+        .anyMatch(node -> replacements.isOverloaded(node, constraints::isPreferred));
   }
 
   /**

@@ -185,7 +185,7 @@ final class ReplacementSelector {
     return null;
   }
 
-  private boolean isOverloaded(Node node, Predicate<Node> eligible) {
+  boolean isOverloaded(Node node, Predicate<Node> eligible) {
     Node other =
         selector.findRandomNode(candidate -> !candidate.equals(node) && eligible.test(candidate));
     return other != null
