@@ -47,5 +47,8 @@ Nodes of 0.5.0 answer the ping on their probe address with an error, which keeps
 
 **On 400 machines the change did not help.** In [one run](main-job-at-scale.md#kept-connections-on-400-machines) of df6ebda8, the median first probe still took 494 ms, and the leader and a rack cost 3,310 ms, against 2,966 before.
 
+The leader now repeats a peer's probe that began in its first 2 s and took 25 ms or more, and compares a single silent node with the latest answers. While two nodes are silent it does not, because the second may only be slower.
+Later probes are not repeated, since the fastest of many answers would hide an overload. `slowFirstProbesDelayTheChangesOnlyOnce` delays the open connections by 494 ms: the last flush came 1,985 ms after the election, and now within 700. No run on machines has followed.
+
 The election takes 0.7 s of the stall. A block without a ready standby waits up to 500 ms for a silence that justifies its copy, and then for the copy.
 A writer's own handshake with a follower runs during the election, but it tries the next member if that takes over 600 ms.

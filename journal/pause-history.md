@@ -1,5 +1,7 @@
 # Telling a pause from a freeze on noisy machines
 
+**Removed.** It showed no gain here or on [24 machines](device-allocation.md#results), and delayed the reaction to a freeze by up to 125 ms. [pause-history.patch](programs/pause-history.patch) has the code and its tests.
+
 ## Problem
 
 On [48 virtual machines](main-job-at-scale.md#faults-on-48-machines), 111 to 185 chains a minute replaced a healthy member for an unanswered ping, against 0 to 2 in 0.4.0. A machine that pauses for some tens of milliseconds
@@ -14,7 +16,7 @@ The probe's timeout already followed the median node's response times. That find
 | A longer fixed timeout, or a multiple of the flush latency | Rejected by calculation. One host and these machines differ by a factor of 5 in their flushes, so 100 ms here would be 20 ms there. |
 | Raise the timeout after every wrong change | Not built. Isolated pauses of 150 ms on a quiet network are worth a change, and `PromotionScenarioTest` requires it ten times in a row. |
 | A timeout for each node | Not built. A node has a long pause only every few minutes, so it would learn too slowly. |
-| **Twice the longest recent pause that three nodes, and an eighth of all, have reached** | Chosen: `PauseHistory`. A pause is a suspect's late answer to a probe that its peers answered quickly. It fades by half in 60 s, and the timeout is at most 125 ms. |
+| **Twice the longest recent pause that three nodes, and an eighth of all, have reached** | Built, and later removed: `PauseHistory`. A pause is a suspect's late answer to a probe that its peers answered quickly. It fades by half in 60 s, and the timeout is at most 125 ms. |
 | The same, ignoring pauses above four times the typical one | The first version. It dropped half of the evidence, and its timeout fell back to 0 at times. |
 | The same, counting every pause once short ones are common | The second version. Three freezes of 1 s raised the timeout to its limit, and the next ones cost 193 to 214 ms instead of mostly 71 to 105. Pauses above 250 ms no longer count. |
 

@@ -59,6 +59,36 @@ class LeaderAndRackScenarioTest extends Scenario {
   }
 
   @Test
+  void slowFirstProbesDelayTheChangesOnlyOnce() {
+    Duration probeDelay = Duration.ofMillis(494);
+    MetadataHost oldLeader = cluster.awaitLeader();
+    setDelayToNodes(probeDelay);
+    oldLeader.crash();
+    cluster.getStorageHosts().stream()
+        .filter(host -> host.getRack().equals("rack-0"))
+        .forEach(StorageHost::pause);
+    List<CompletableFuture<Long>> flushes = logs.stream().map(log -> log.startFlush(300)).toList();
+    assertThat(cluster.awaitLeader()).isNotEqualTo(oldLeader);
+    long startNanos = simulation.nanoTime();
+    simulation.runFor(Duration.ofMillis(10));
+    setDelayToNodes(Duration.ZERO);
+
+    flushes.forEach(simulation::await);
+
+    Duration stall = Duration.ofNanos(simulation.nanoTime() - startNanos);
+    assertThat(stall).isBetween(probeDelay.minusMillis(50), probeDelay.plusMillis(200));
+    logs.forEach(ScenarioFile::closeAndVerify);
+  }
+
+  private void setDelayToNodes(Duration delay) {
+    for (MetadataHost member : cluster.getMetadataHosts()) {
+      cluster
+          .getStorageHosts()
+          .forEach(host -> network.setDelay(member.getName(), host.getName(), delay));
+    }
+  }
+
+  @Test
   void oneSlowPeerDoesNotDelayTheReplacementOfAFrozenMember() {
     int length = 16 << 20;
     ScenarioFile log = new ScenarioFile(cluster, "large", 2L * length, 2 * length);

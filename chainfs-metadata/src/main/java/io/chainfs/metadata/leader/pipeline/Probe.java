@@ -37,6 +37,19 @@ final class Probe {
     }
   }
 
+  /** Unlike {@link #addEndListener}, runs the listener at once if the probe has ended. */
+  void whenEnded(Runnable listener) {
+    if (ended) {
+      listener.run();
+    } else {
+      endListeners.add(listener);
+    }
+  }
+
+  long getStartNanos() {
+    return startNanos;
+  }
+
   boolean isAnswered() {
     return answered;
   }

@@ -18,6 +18,12 @@ final class SharedProbes {
   /** Below the idle timeout of a connection, so that no check waits for a handshake. */
   private static final long REFRESH_NANOS = Duration.ofSeconds(2).toNanos();
 
+  /** For this long, a new leader accepts the connections of all nodes and stalled writers. */
+  private static final long STARTUP_NANOS = Duration.ofSeconds(2).toNanos();
+
+  /** A faster probe delays no chain change enough to be worth a repetition. */
+  private static final long MIN_SLOW_RESPONSE_NANOS = Duration.ofMillis(25).toNanos();
+
   /** Halves a peak in about 5 s. */
   private static final double PEAK_DECAY_PER_TICK = 0.986;
 
@@ -39,12 +45,14 @@ final class SharedProbes {
   private final LivenessMonitor liveness;
   private final Map<Node, Probe> latestProbes = new HashMap<>();
   private final Map<Node, Peaks> peaksByNode = new HashMap<>();
+  private final long startNanos;
   private long typicalPeakNanos;
 
   SharedProbes(LeaderRuntime runtime, NodeRegistry registry, LivenessMonitor liveness) {
     this.runtime = runtime;
     this.registry = registry;
     this.liveness = liveness;
+    startNanos = runtime.getContext().getEventLoop().nanoTime();
     runtime.schedulePeriodic(LeaderRuntime.TICK_INTERVAL, this::refreshProbes);
     // The silence of a node that has failed during the election counts from now.
     refreshProbes();
@@ -66,6 +74,23 @@ final class SharedProbes {
     if (latest != null && node.isServing() && latest.isCurrent(maxAgeNanos)) {
       return latest;
     }
+    return startProbe(node);
+  }
+
+  /** Returns whether the probe began in the first moments of the leadership, and took long. */
+  boolean isSlowStartupProbe(Probe probe) {
+    return probe.getStartNanos() - startNanos < STARTUP_NANOS
+        && probe.getResponseNanos() >= MIN_SLOW_RESPONSE_NANOS;
+  }
+
+  /** Returns the node's latest probe, or a new one if that is {@code earlier}. */
+  Probe getLaterProbe(Node node, Probe earlier) {
+    Probe latest = latestProbes.get(node);
+    return latest == null || latest.equals(earlier) ? startProbe(node) : latest;
+  }
+
+  private Probe startProbe(Node node) {
+    Probe latest = latestProbes.get(node);
     Probe probe = new Probe(runtime.getContext().getEventLoop());
     if (!node.isServing()) {
       probe.finishCall(/* success= */ false);

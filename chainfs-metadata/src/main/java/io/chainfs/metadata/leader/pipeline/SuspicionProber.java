@@ -10,11 +10,14 @@ import io.chainfs.protocol.message.AllocatePipelineRequest;
 import io.chainfs.protocol.message.EarlySuspicion;
 import java.time.Duration;
 import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -43,6 +46,11 @@ public final class SuspicionProber {
   private final class Check {
     final CompletableFuture<Optional<AllocatePipelineRequest>> result = new CompletableFuture<>();
     final Map<Long, Probe> probesByStorageId = new LinkedHashMap<>();
+
+    /** The latest answered repetition of a peer's probe, and the peers with a running one. */
+    final Map<Long, Probe> repeatedProbes = new HashMap<>();
+
+    final Set<Long> repeatingIds = new HashSet<>();
     final AllocatePipelineRequest request;
 
     /** Null after the final timeout, which needs the longest silence. */
@@ -72,6 +80,9 @@ public final class SuspicionProber {
         result.complete(declineRequest());
         return;
       }
+      if (silentIds.size() == 1) {
+        repeatStartupProbes();
+      }
       long silenceNanos =
           silentIds.stream().mapToLong(id -> getProbe(id).getSilenceNanos()).min().orElseThrow();
       long requiredNanos = computeTimeoutNanos(silentIds);
@@ -83,6 +94,32 @@ public final class SuspicionProber {
         result.complete(declineRequest());
       } else {
         result.complete(Optional.of(replaceSuspects(request, silentIds, silenceNanos)));
+      }
+    }
+
+    /**
+     * A new leader is busy with connections, so a slow answer then says nothing about the nodes.
+     * While a second node is silent, its answer may only be slower still.
+     */
+    private void repeatStartupProbes() {
+      probesByStorageId.forEach(
+          (storageId, first) -> {
+            Probe latest = repeatedProbes.getOrDefault(storageId, first);
+            Node node = registry.findNode(storageId);
+            if (node != null && probes.isSlowStartupProbe(latest) && repeatingIds.add(storageId)) {
+              Probe probe = probes.getLaterProbe(node, latest);
+              // The list of silent nodes stays valid until the caller has returned.
+              probe.whenEnded(
+                  () -> runtime.schedule(Duration.ZERO, () -> finishRepetition(storageId, probe)));
+            }
+          });
+    }
+
+    private void finishRepetition(long storageId, Probe probe) {
+      if (probe.isAnswered()) {
+        repeatingIds.remove(storageId);
+        repeatedProbes.put(storageId, probe);
+        evaluateProbes();
       }
     }
 
@@ -99,7 +136,6 @@ public final class SuspicionProber {
                 replaceSuspects(request, silentIds, 0).getSuspectStorageIdsList(), silentIds);
         // A second silent node may be a sign of overload.
         minNanos = Math.min(minNanos, Math.max(silentIds.size() * noiseNanos, copyNanos));
-        minNanos = Math.max(minNanos, pauses.getTimeoutNanos());
       }
       return Math.max(Math.max(floorNanos, minNanos), PEER_FACTOR * peerNanos);
     }
@@ -107,24 +143,13 @@ public final class SuspicionProber {
     /** Returns the second longest response time, because overload delays more than one peer. */
     private long getPeerResponseNanos() {
       long[] responseNanos =
-          probesByStorageId.values().stream()
+          probesByStorageId.keySet().stream()
+              .map(id -> repeatedProbes.getOrDefault(id, getProbe(id)))
               .filter(Probe::isAnswered)
               .mapToLong(Probe::getResponseNanos)
               .sorted()
               .toArray();
       return responseNanos.length == 0 ? 0 : responseNanos[Math.max(0, responseNanos.length - 2)];
-    }
-
-    /** A pause of the leader, or an overload, delays the peers' answers too. */
-    void recordPause() {
-      if (probesByStorageId.values().stream().allMatch(Probe::isAnswered)) {
-        probesByStorageId.forEach(
-            (storageId, probe) -> {
-              if (probe.getResponseNanos() > PEER_FACTOR * getPeerResponseNanos()) {
-                pauses.recordPause(storageId, probe.getResponseNanos());
-              }
-            });
-      }
     }
 
     private Probe getProbe(long storageId) {
@@ -135,7 +160,6 @@ public final class SuspicionProber {
   private final LeaderRuntime runtime;
   private final NodeRegistry registry;
   private final SharedProbes probes;
-  private final PauseHistory pauses = new PauseHistory();
 
   /** No shorter delay counts against a node. */
   private final long floorNanos;
@@ -146,8 +170,6 @@ public final class SuspicionProber {
     this.runtime = runtime;
     this.registry = registry;
     probes = new SharedProbes(runtime, registry, liveness);
-    runtime.schedulePeriodic(
-        LeaderRuntime.TICK_INTERVAL, () -> pauses.updateTimeout(registry.getNodes().size()));
   }
 
   /**
@@ -183,7 +205,6 @@ public final class SuspicionProber {
                     node.getStorageId(),
                     probes.getProbe(node, getWaitNanos(request) / WAIT_PER_PROBE_TIMEOUT)));
     check.probesByStorageId.values().forEach(probe -> probe.addEndListener(check::evaluateProbes));
-    check.probesByStorageId.values().forEach(probe -> probe.addEndListener(check::recordPause));
     check.evaluateProbes();
     return check.result;
   }
