@@ -12,19 +12,17 @@ The README's known issues list what users can meet. This page has the causes of 
 | The group stalls behind slow links, with slow syncs, or after electing a member with a backlog | Snapshot chunks share a connection with the probes; a batch has 5 s whatever its size; a term's first entry needs three syncs; `CANDIDATE_ORDER` ignores the applied index. |
 | For a second after a finalization, 0.5.0 still opens a member's directory and changes its log before it exits | The member raises its format only after it has applied the level. |
 | `admin status` omits bytes that only a snapshot has lost | Only `fsck` scans snapshots. |
-| Before the finalization, several fixes are partial | A mount truncates in two mutations, S3 deletes open logs permanently, a connector's deletion is decided just before its commit, and a deletion can revive a revoked handle. Without a trash, connectors delete open files. A sync and `tail -F` miss that a public directory has become private, and a multipart completion recreates such a directory as public. |
+| Before the finalization, several fixes are partial | A destroyed journal batch costs all open replicas of its node. A mount truncates in two mutations, S3 deletes open logs permanently, a connector's deletion is decided just before its commit, and a deletion can revive a revoked handle. Without a trash, connectors delete open files. A sync and `tail -F` miss that a public directory has become private, and a multipart completion recreates such a directory as public. |
 
 A restore revives a revocation whose `crl.pem` only the members had, because running nodes do not learn it. A model tester showed that; it has no test.
 
-On [400 machines](main-job-at-scale.md#kept-connections-on-400-machines), a new leader's first probes still took 494 ms, and the first placement gave four nodes almost 300 logs each. The latter may be a regression of the changes to placement.
+The fixes of the [first probes](first-probes.md#what-stands-in-the-way) and of the [placement's hot spots](bugs/failed-link-concentrates-logs.md) have not run on 400 machines.
 
-The [pause history](pause-history.md) showed no gain on [24 machines](device-allocation.md#results), and can delay the reaction to a freeze. It should go unless a noisier cluster shows one.
-
-The stalls that only the record of 0.5.0 admits are unexamined, apart from [an idle directory that stayed slow](bugs/background-starvation.md). `TCP_USER_TIMEOUT` is still unset.
+The stalls that only the record of 0.5.0 admits are unexamined, apart from [an idle directory that stayed slow](bugs/background-starvation.md).
+`TCP_USER_TIMEOUT` stays unset. The stall of 22 s that suggested it was behind a proxy, whose kernel acknowledges the segments, and chain links and calls have shorter timeouts of their own.
 
 ## Leads
 
-- Damage in one shard's journal gives up the open replicas of all shards, because `journal_lost` describes the whole node in the journal, the registration and the leader's record.
 - Once, on saturated cores, a group had no leader for 60 s after a move of a member and a kill of all. Ten repetitions recovered, and the logs were not kept.
 - Once, SIGTERM handed the leadership to a member that had just restarted, and nothing was served for 18 s. Once, a flush took 30 s during rolling kills on overloaded cores.
 - Hung reads on one disk mark the whole node as hung. A lease recovery may wait for replicas on a disk that was replaced without a restart.
@@ -34,6 +32,5 @@ The stalls that only the record of 0.5.0 admits are unexamined, apart from [an i
 - A copy out of a private bucket gets no access limit. As with `cp`, only the file's own mode counts.
 - A multipart completion also recreates public ancestors as private.
 - `core/run-core-load.py` reported 12 violations of W3 on df6ebda8. The five that it printed are extra `close` events. Its checker may predate the deferred `close` of suspended files; that is unresolved.
-- `MemoryBudgets.BYTES_PER_SHARD` did not grow with the journal's batches.
 - With TLS, administrators cannot abort other users' uploads.
 - A Python directory follower beyond 100,000 files fails at its next reconnect. A signal handler that joins writer threads may deadlock. A delayed resume can reopen a closed file.

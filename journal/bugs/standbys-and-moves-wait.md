@@ -11,6 +11,11 @@ Found by an independent model tester in 0.5.0 (HANG-23), on real processes with 
 | The same, after a journal had become 40 times slower. | The baseline of the write time never rises, and no round started above 8 times the tolerated delay. | That pause ends after 30 s. The least rate is then in inverse proportion to the delay. | `StandbyPacerTest.severeCongestionStopsRoundsOnlyForALimitedTime`, which was written with the fix |
 | 257 logs without a ready standby never left a slow or drained node. | The node asks 32 writers at a time, and the leader restarted a move's wait after 5 s without a request. | That time grows by 200 ms for each stream of the busiest member. | `DeferredMoveTest` |
 
-A journal that hangs unnoticed, as that of an idle log's standby does, still stalls a promotion for 1.3 s before the copy starts.
+A journal that hung unnoticed, as that of an idle log's standby does, still stalled a promotion for over a second. The leader now grants an early suspicion of a promoted standby's disk after 500 ms.
+That alone left 1,146 ms, because the writer's declined requests grew sixfold, from 151 to 1,128 ms; they now grow threefold. `standbyWhoseHangIsUnnoticedCostsLessThanASecond` was the expected failure.
+The cost is a copy of the block where a standby's first sync takes over 500 ms, and four times as long as the other members'.
+
+**Open.** A member in maintenance becomes the standby, and is unusable for 30 s before another node copies the block. `maintenanceOfAMemberLeavesAReadyStandby` is an expected failure.
+That wait lets a rolling restart copy nothing. Closing the gap needs a successor before each move, and so a copy of every open block in each maintenance; it was not built.
 
 A first version had no pause, and failed the test that a standby writes nothing to a congested journal. Rejected by reasoning: a baseline that rises with time. A saturated device would then look normal after some minutes, and the standbys would take the logs' slack.

@@ -38,6 +38,7 @@ The first fix of cause 7 ignored every frame without an open stream. That includ
 
 Three tests of `KnownChainStallsTest`, both of `PartitionSideScenarioTest` and `ChainLinkTest.acksOfAnEndedStreamDoNotHideAOneWayCut` failed without the fixes.
 One of the first three drained a node, which exits after 20 s and leaves only two connected nodes. It now starts a maintenance, as the tester's script does.
+`drainKeepsAChainThatHasNoConnectedSuccessorUntilItsNodeExits` is its twin with the drain, and bounds each flush at 1 s until the node exits.
 
 The row "With all" ran with the first fix of cause 7.
 

@@ -20,6 +20,8 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Stalls of chain changes and standbys that release 0.5.0 had. */
 class KnownChainStallsTest {
@@ -65,6 +67,68 @@ class KnownChainStallsTest {
     assertNoStallFor(logs, Duration.ofSeconds(60));
   }
 
+  /** The drained node exits at its deadline, and the logs resume once the partition has ended. */
+  @Test
+  void drainKeepsAChainThatHasNoConnectedSuccessorUntilItsNodeExits() {
+    startCluster(new ClusterOptions().setStorageNodeCount(4));
+    List<ScenarioFile> logs = startLogs(8);
+    nodes.subList(1, 4).forEach(node -> partitionHosts(nodes.get(0).getName(), node.getName()));
+    assertNoStallFor(logs, Duration.ZERO);
+    StorageHost drained = nodes.get(1);
+    drained.drain();
+
+    int roundCount = 0;
+    for (; drained.isRunning(); roundCount++) {
+      List<CompletableFuture<Long>> flushes = logs.stream().map(log -> log.startFlush(30)).toList();
+      simulation.runFor(Duration.ofSeconds(1));
+      if (!drained.isRunning()) {
+        cluster.getNetwork().heal();
+        simulation.runFor(Duration.ofSeconds(8));
+      }
+      assertThat(flushes).allSatisfy(flush -> assertThat(flush).isCompleted());
+    }
+
+    assertThat(roundCount).isGreaterThan(10);
+    logs.forEach(ScenarioFile::closeAndVerify);
+  }
+
+  @Test
+  @ExpectedFailure("STANDBY_NOT_READY")
+  void maintenanceOfAMemberLeavesAReadyStandby() {
+    ScenarioFile log = startLogWithReadyStandby();
+    StorageHost member = log.locateChain().get(1);
+    simulation.await(cluster.getDefaultClient().startMaintenance(member));
+
+    while (log.locateChain().contains(member)) {
+      assertNoStallFor(List.of(log), Duration.ZERO);
+    }
+    assertNoStallFor(List.of(log), Duration.ofSeconds(2));
+
+    assertThat(listOpenFiles().get(0).getStandbyState()).isEqualTo(StandbyState.STANDBY_READY);
+  }
+
+  /** While every member waits for its disk, the writer's pings back off. */
+  @ParameterizedTest
+  @ValueSource(ints = {200, 700, 1700, 2700, 2900})
+  void linkThatFailsDuringAStallIsLeftWithin600Milliseconds(int stallMillis) {
+    startCluster(new ClusterOptions().setStorageNodeCount(6));
+    ScenarioFile log = startLogs(1).get(0);
+    assertNoStallFor(List.of(log), Duration.ofSeconds(3));
+    List<StorageHost> chain = log.locateChain();
+    chain.forEach(member -> member.getJournalDisk().setWritesBlocked(true));
+    CompletableFuture<Long> flush = log.startFlush(30);
+    simulation.runFor(Duration.ofMillis(stallMillis));
+
+    partitionHosts(log.getClient().getName(), chain.get(0).getName());
+    chain.forEach(member -> member.getJournalDisk().setWritesBlocked(false));
+    long startNanos = simulation.nanoTime();
+    simulation.await(flush);
+
+    // The change itself takes the rest.
+    assertThat(Duration.ofNanos(simulation.nanoTime() - startNanos))
+        .isLessThan(Duration.ofMillis(650));
+  }
+
   @Test
   void standbyWithAHungJournalIsNotPromoted() {
     ScenarioFile log = startLogAndHangItsStandby();
@@ -75,7 +139,6 @@ class KnownChainStallsTest {
   }
 
   @Test
-  @ExpectedFailure("stalled logs")
   void standbyWhoseHangIsUnnoticedCostsLessThanASecond() {
     ScenarioFile log = startLogAndHangItsStandby();
     log.locateChain().get(1).crash();
@@ -83,7 +146,7 @@ class KnownChainStallsTest {
     assertThat(countStalledLogs(List.of(log), Duration.ofSeconds(1))).as("stalled logs").isZero();
   }
 
-  private ScenarioFile startLogAndHangItsStandby() {
+  private ScenarioFile startLogWithReadyStandby() {
     startCluster(new ClusterOptions().setStorageNodeCount(6));
     int length = 16 << 20;
     ScenarioFile log = new ScenarioFile(cluster, "log", 2L * length, 2 * length);
@@ -93,6 +156,11 @@ class KnownChainStallsTest {
     }
     assertNoStallFor(List.of(log), Duration.ofSeconds(20));
     assertThat(listOpenFiles().get(0).getStandbyState()).isEqualTo(StandbyState.STANDBY_READY);
+    return log;
+  }
+
+  private ScenarioFile startLogAndHangItsStandby() {
+    ScenarioFile log = startLogWithReadyStandby();
     StateView state = cluster.awaitLeader().readState();
     long blockId = state.getOpenFiles().firstEntry().getValue().getBlockIds(0);
     StorageHost standby =

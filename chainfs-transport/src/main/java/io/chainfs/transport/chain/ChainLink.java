@@ -45,6 +45,9 @@ public final class ChainLink implements ConnectionHandler {
     void onLinkClosed(ChainFsException cause);
   }
 
+  /** The longest interval between pings. None exceeds the wait for an ack that precedes it. */
+  public static final Duration MAX_PING_BACKOFF = Duration.ofMillis(500);
+
   static final Duration ACTIVE_DURATION = Duration.ofSeconds(2);
 
   private final EventLoop loop;

@@ -49,7 +49,7 @@ final class LinkLiveness {
   private static final int MAX_SPARSE_SEND_COUNT = 8;
 
   private static final int PONGS_BEFORE_BACKOFF = 3;
-  private static final long MAX_BACKOFF_NANOS = Duration.ofMillis(500).toNanos();
+  private static final long MAX_BACKOFF_NANOS = ChainLink.MAX_PING_BACKOFF.toNanos();
   private static final long SILENT_TICK_NANOS = Duration.ofMillis(250).toNanos();
 
   // The budget refills in real time.

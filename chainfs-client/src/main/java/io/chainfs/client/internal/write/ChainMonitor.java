@@ -5,6 +5,7 @@ import io.chainfs.protocol.Limits;
 import io.chainfs.protocol.message.ErrorCode;
 import io.chainfs.protocol.message.Pipeline;
 import io.chainfs.transport.EventLoop;
+import io.chainfs.transport.chain.ChainLink;
 import java.time.Duration;
 import java.util.function.IntToLongFunction;
 import java.util.stream.IntStream;
@@ -15,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * both a wait beyond the timeout and a member that explains it. See docs/internals/protocol.md.
  */
 final class ChainMonitor {
-  private static final int DISK_TIMEOUT_FACTOR = 2;
+  static final int DISK_TIMEOUT_FACTOR = 2;
   private static final int OUTLIER_FACTOR = 4;
 
   private static final int OVERLOAD_FACTOR = 20;
@@ -108,7 +109,7 @@ final class ChainMonitor {
     long stallNanos = Math.max(STALL_TIMEOUT.toNanos(), STALL_TIMEOUT_FACTOR * finalNanos);
     ChainFault fault =
         findCause(
-            finalNanos + overloadNanos,
+            finalNanos + overloadNanos - (silentMemberIndex >= 0 ? estimateUndetectedNanos() : 0),
             stallNanos,
             silentMemberIndex,
             copying,
@@ -227,6 +228,15 @@ final class ChainMonitor {
             memberMask,
             ErrorCode.TIMEOUT,
             "no progress for " + Duration.ofNanos(stallNanos).toSeconds() + " s");
+  }
+
+  /**
+   * Returns how long the member may have been silent before a ping found it. Pings back off during
+   * a wait, and the final timeout includes that time.
+   */
+  private long estimateUndetectedNanos() {
+    long earlierWaitNanos = silent ? Math.max(0, silenceStartNanos - waitStartNanos) : 0;
+    return Math.min(ChainLink.MAX_PING_BACKOFF.toNanos(), earlierWaitNanos / 2);
   }
 
   /** A silent member accounts only for the part of the wait during which it has been silent. */

@@ -55,8 +55,11 @@ final class SuspicionTimeout {
     return computeNanos(MIN_FINAL_NANOS) + extensionNanos;
   }
 
+  /** A disk is suspected only after a multiple of the timeout, which must not compound. */
   void recordDeclined(ChainFault fault) {
-    declinedWaitNanos = fault.getEarlyWaitNanos();
+    declinedWaitNanos =
+        fault.getEarlyWaitNanos()
+            / (fault.kind() == ChainFault.Kind.STALLED ? ChainMonitor.DISK_TIMEOUT_FACTOR : 1);
   }
 
   void recordProgress() {

@@ -115,11 +115,18 @@ public final class PipelineAllocator {
     return chain;
   }
 
-  /** A wait for a disk names no silent node, and justifies no copy of a block. */
+  /**
+   * A wait for a disk names no silent node, and justifies no copy of a block. The exception is a
+   * promoted standby, whose disk no flush has tested.
+   */
   private boolean justifiesChange(
       BlockRecord block, AllocatePipelineRequest request, List<Node> chain) {
     List<Long> silentIds = request.getEarly().getStorageIdsList();
-    long silenceMicros = silentIds.isEmpty() ? 0 : request.getEarly().getWaitMicros();
+    long waitMicros = request.getEarly().getWaitMicros();
+    if (Standbys.hasFailedPromotion(block, request) && waitMicros >= ChangeCost.MAX_NANOS / 1000) {
+      return true;
+    }
+    long silenceMicros = silentIds.isEmpty() ? 0 : waitMicros;
     return silenceMicros >= estimateCost(block, request).estimateForChain(chain, silentIds) / 1000;
   }
 
