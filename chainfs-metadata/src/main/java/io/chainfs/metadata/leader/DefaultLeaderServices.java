@@ -16,6 +16,7 @@ import io.chainfs.metadata.leader.health.Node;
 import io.chainfs.metadata.leader.health.NodeMirror;
 import io.chainfs.metadata.leader.health.NodeRegistry;
 import io.chainfs.metadata.leader.lease.DeletedBlockFencer;
+import io.chainfs.metadata.leader.lease.DeletionProbe;
 import io.chainfs.metadata.leader.lease.FollowerLengthService;
 import io.chainfs.metadata.leader.lease.LeaseMonitor;
 import io.chainfs.metadata.leader.lease.LeaseRecoveryService;
@@ -219,6 +220,11 @@ final class DefaultLeaderServices implements LeaderServices {
   @Override
   public CompletableFuture<Void> fenceDeletedBlocks(List<BlockRecord> blocks) {
     return DeletedBlockFencer.fenceBlocks(recoveryContext, blocks);
+  }
+
+  @Override
+  public CompletableFuture<Void> probeChains(List<OpenFile> files) {
+    return DeletionProbe.probeChains(recoveryContext, recoveries, files);
   }
 
   @Override

@@ -41,6 +41,7 @@ import io.chainfs.metadata.state.store.StateListener;
 import io.chainfs.protocol.ChainFsException;
 import io.chainfs.protocol.VersionRange;
 import io.chainfs.protocol.message.CheckFileResponse;
+import io.chainfs.protocol.message.DeleteRequest;
 import io.chainfs.protocol.message.ReplicaLocation;
 import io.chainfs.protocol.message.WriterHandle;
 import java.util.ArrayList;
@@ -224,6 +225,25 @@ public final class MetadataState implements StateView {
     return tables.leases.getTree().listOpenFileIds(fileId).stream()
         .map(tables.leases.getFiles()::get)
         .toList();
+  }
+
+  /** Lists the open files that a deletion would remove now. A refused one removes none. */
+  public List<OpenFile> listDeletedOpenFiles(Caller caller, DeleteRequest request) {
+    if (getOpenFiles().isEmpty()) {
+      return List.of();
+    }
+    try {
+      ResolvedPath resolved = tables.namespace.resolvePath(caller, request.getPath());
+      DirectoryEntry entry = resolved.requireEntry();
+      resolved.checkUnlink(caller);
+      boolean refused =
+          entry.isDirectory() ? !request.getRecursive() : request.getRefuseIfWritten();
+      return refused || !tables.leases.getTree().containsInode(entry.getFileId())
+          ? List.of()
+          : listOpenFiles(entry.getFileId());
+    } catch (ChainFsException e) {
+      return List.of();
+    }
   }
 
   /** Lists the inodes for which {@link #listRevokedBlocks} has a result. */

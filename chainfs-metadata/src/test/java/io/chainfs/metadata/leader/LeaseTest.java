@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.chainfs.metadata.leader.runtime.LeaderEvent;
 import io.chainfs.protocol.NamespaceMethods;
 import io.chainfs.protocol.Role;
+import io.chainfs.protocol.StorageMethods;
 import io.chainfs.protocol.message.CreateRequest;
 import io.chainfs.protocol.message.ErrorCode;
 import io.chainfs.protocol.message.OpenWriterResponse;
@@ -18,6 +19,7 @@ import io.chainfs.transport.rpc.MetadataChannel;
 import io.chainfs.transport.simulation.SimulatedProcess;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 
 class LeaseTest {
@@ -169,7 +171,16 @@ class LeaseTest {
   void deletionsForUnreachableMembersSurviveLeaderChange() {
     List<FakeStorageNode> members =
         cluster.getMembers(cluster.writeOpenFile("/file", 1, 1, 1).getPipeline());
-    members.forEach(member -> cluster.simulation.getNetwork().isolate(member.process.getName()));
+    // The members fail after the deletion's commit.
+    AtomicBoolean isolated = new AtomicBoolean();
+    var network = cluster.simulation.getNetwork();
+    network.addInterceptor(
+        frame -> {
+          if (frame.isRequest(StorageMethods.UPDATE_REPLICAS) && !isolated.getAndSet(true)) {
+            members.forEach(member -> network.isolate(member.process.getName()));
+            frame.drop();
+          }
+        });
     assertThatThrownBy(() -> cluster.deleteFile("/file", Duration.ofSeconds(3)))
         .hasMessageContaining("within 3000 ms");
     assertThat(cluster.countStoredReplicas()).isEqualTo(3);

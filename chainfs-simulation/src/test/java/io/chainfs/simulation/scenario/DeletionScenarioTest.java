@@ -65,8 +65,8 @@ class DeletionScenarioTest extends Scenario {
   @ValueSource(booleans = {false, true})
   void trashAndPurgeWaitForTheFence(boolean expire) {
     file.writeAndFlush(100);
-    isolateStorageFromMetadata();
     CompletableFuture<?> delete = client.moveToTrash(file.getPath(), /* recursive= */ false);
+    isolateStorageBeforeTheFence();
     simulation.runFor(Duration.ofSeconds(1));
     CompletableFuture<?> purge =
         expire ? delete : client.purgeTrash(TrashSelection.newBuilder().setPath("/").build());
@@ -88,8 +88,8 @@ class DeletionScenarioTest extends Scenario {
             .mapToObj(index -> new ScenarioFile(cluster, "logs/" + index, 0, 1000))
             .toList();
     logs.forEach(log -> log.writeAndFlush(100));
-    isolateStorageFromMetadata();
     CompletableFuture<?> delete = deletePath("/logs", useTrash);
+    isolateStorageBeforeTheFence();
     simulation.runFor(Duration.ofMillis(3));
     cluster.changeLeader();
     simulation.runFor(Duration.ofSeconds(1));
@@ -107,8 +107,8 @@ class DeletionScenarioTest extends Scenario {
     log.writeAndFlush(100);
     simulation.await(client.createDirectories("/other", 0755));
     simulation.await(client.createDirectories("/replacement", 0755));
-    isolateStorageFromMetadata();
     deletePath(log.getPath(), useTrash);
+    isolateStorageBeforeTheFence();
     simulation.runFor(Duration.ofSeconds(1));
     if (changeLeader) {
       cluster.changeLeader();
@@ -146,8 +146,8 @@ class DeletionScenarioTest extends Scenario {
     String path = file.getPath();
     long fileId = cluster.awaitLeader().readState().getOpenFiles().firstKey();
     new ScenarioFile(cluster, "target").closeAndVerify();
-    isolateStorageFromMetadata();
     deletePath(path, useTrash);
+    isolateStorageBeforeTheFence();
     simulation.runFor(Duration.ofSeconds(1));
 
     Map<String, CompletableFuture<?>> calls = new LinkedHashMap<>();
@@ -209,13 +209,12 @@ class DeletionScenarioTest extends Scenario {
   void writerIsFencedAlthoughItsFileLeavesTheTrashAtOnce() {
     file.writeAndFlush(100);
     MetadataHost leader = cluster.awaitLeader();
-    simulation.await(client.createDirectories("/other", 0755));
-    // Both commands then enter the log before the first is applied.
-    leader.pause();
+    List<MetadataHost> followers = pauseFollowers(leader);
     CompletableFuture<?> delete = client.moveToTrash(file.getPath(), /* recursive= */ false);
+    simulation.runFor(Duration.ofMillis(20));
     CompletableFuture<?> restore = client.restoreFromTrash(file.getPath(), 0, file.getPath());
     simulation.runFor(Duration.ofMillis(20));
-    leader.resume();
+    followers.forEach(MetadataHost::resume);
 
     simulation.await(CompletableFuture.allOf(delete, restore));
     assertFenced(file);
@@ -228,15 +227,7 @@ class DeletionScenarioTest extends Scenario {
     file.writeAndFlush(100);
     MetadataHost leader = cluster.awaitLeader();
     long fileId = leader.readState().getOpenFiles().lastKey();
-    // The client may use a follower as its relay for up to 5 s, and leaves it at its next call.
-    for (int index = 0; index < 2; index++) {
-      simulation.await(client.createDirectories("/other-" + index, 0755));
-      simulation.runFor(Duration.ofSeconds(6));
-    }
-    // Without a quorum, all commands enter the log before the deletion is applied.
-    List<MetadataHost> followers =
-        cluster.getMetadataHosts().stream().filter(host -> !host.equals(leader)).toList();
-    followers.forEach(MetadataHost::pause);
+    List<MetadataHost> followers = pauseFollowers(leader);
     CompletableFuture<?> delete = client.moveToTrash("/app", /* recursive= */ true);
     simulation.runFor(Duration.ofMillis(20));
     CompletableFuture<?> restore = client.restoreFromTrash("/app", 0, "/restored");
@@ -255,13 +246,27 @@ class DeletionScenarioTest extends Scenario {
     file.writeAndFlush(100);
   }
 
+  private List<MetadataHost> pauseFollowers(MetadataHost leader) {
+    // The client may use a follower as its relay for up to 5 s, and leaves it at its next call.
+    for (int index = 0; index < 2; index++) {
+      simulation.await(client.createDirectories("/other-" + index, 0755));
+      simulation.runFor(Duration.ofSeconds(6));
+    }
+    // Without a quorum, all commands enter the log before the deletion is applied.
+    List<MetadataHost> followers =
+        cluster.getMetadataHosts().stream().filter(host -> !host.equals(leader)).toList();
+    followers.forEach(MetadataHost::pause);
+    return followers;
+  }
+
   private CompletableFuture<?> deletePath(String path, boolean useTrash) {
     return useTrash
         ? client.moveToTrash(path, /* recursive= */ true)
         : client.delete(path, /* recursive= */ true);
   }
 
-  private void isolateStorageFromMetadata() {
+  private void isolateStorageBeforeTheFence() {
+    awaitUnfencedDeletion();
     for (StorageHost member : cluster.getStorageHosts()) {
       cluster.getMetadataHosts().forEach(host -> network.block(host.getName(), member.getName()));
     }

@@ -4,9 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.MessageLite;
+import io.chainfs.client.LengthMode;
 import io.chainfs.protocol.AdminMethods;
 import io.chainfs.protocol.RpcMethod;
 import io.chainfs.protocol.message.DecommissionNodeRequest;
+import io.chainfs.protocol.message.ErrorCode;
 import io.chainfs.protocol.message.ListNodesRequest;
 import io.chainfs.protocol.message.NodeInfo;
 import io.chainfs.protocol.message.SetMaintenanceRequest;
@@ -29,6 +31,10 @@ class PartitionedChainScenarioTest extends Scenario {
   void partitionChain() {
     file.writeAndFlush(100);
     chain = file.locateChain();
+    partitionMembers();
+  }
+
+  private void partitionMembers() {
     for (StorageHost member : chain) {
       cluster
           .getMetadataHosts()
@@ -58,6 +64,31 @@ class PartitionedChainScenarioTest extends Scenario {
     }
 
     simulation.await(deletion);
+    simulation.runFor(Duration.ofSeconds(10));
+    assertThat(listNodes()).hasSize(3);
+  }
+
+  /** The partition starts after the deletion's commit, so no block keeps the nodes' records. */
+  @Test
+  void committedDeletionIsConfirmedByDeclarationsButNotByDecommissions() {
+    network.heal();
+    CompletableFuture<?> first =
+        operator.getClient().delete(file.getPath(), /* recursive= */ false);
+    awaitUnfencedDeletion();
+    partitionMembers();
+    decommissionMembers();
+    assertThat(first.isDone() && !first.isCompletedExceptionally()).isFalse();
+    CompletableFuture<?> status = operator.getClient().getStatus(file.getPath(), LengthMode.SEALED);
+    simulation.runFor(Duration.ofSeconds(10));
+
+    chain.forEach(StorageHost::crash);
+    for (StorageHost member : chain) {
+      assertThat(status).isNotDone();
+      simulation.await(operator.declareLost(member.getAddress()));
+      simulation.runFor(Duration.ofSeconds(3));
+    }
+
+    assertThat(simulation.awaitFailure(status).getCode()).isEqualTo(ErrorCode.FILE_NOT_FOUND);
     simulation.runFor(Duration.ofSeconds(10));
     assertThat(listNodes()).hasSize(3);
   }
@@ -93,16 +124,20 @@ class PartitionedChainScenarioTest extends Scenario {
   }
 
   private CompletableFuture<?> deleteAfterDecommissions() {
+    decommissionMembers();
+    CompletableFuture<?> deletion =
+        operator.getClient().delete(file.getPath(), /* recursive= */ false);
+    simulation.runFor(Duration.ofSeconds(10));
+    return deletion;
+  }
+
+  private void decommissionMembers() {
     simulation.runFor(REPAIR_DURATION);
     for (StorageHost member : chain) {
       callLeader(
           AdminMethods.DECOMMISSION_NODE,
           DecommissionNodeRequest.newBuilder().setNode(member.getAddress()).build());
     }
-    CompletableFuture<?> deletion =
-        operator.getClient().delete(file.getPath(), /* recursive= */ false);
-    simulation.runFor(Duration.ofSeconds(10));
-    return deletion;
   }
 
   private NodeInfo startMaintenance(StorageHost host) {

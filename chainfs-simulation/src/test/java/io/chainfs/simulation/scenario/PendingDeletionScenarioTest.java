@@ -3,8 +3,8 @@ package io.chainfs.simulation.scenario;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.chainfs.client.AsyncClient;
+import io.chainfs.client.LengthMode;
 import io.chainfs.simulation.cluster.ClusterOptions;
-import io.chainfs.testing.ExpectedFailure;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
@@ -15,7 +15,6 @@ class PendingDeletionScenarioTest extends Scenario {
   }
 
   @Test
-  @ExpectedFailure("usage of the root")
   void deletionThatCannotFenceItsWriterBlocksNoOtherCall() {
     AsyncClient client = cluster.getDefaultClient().getClient();
     file.writeAndFlush(100);
@@ -26,7 +25,10 @@ class PendingDeletionScenarioTest extends Scenario {
     simulation.runFor(Duration.ofSeconds(1));
 
     CompletableFuture<?> usage = client.getUsage("/");
+    CompletableFuture<?> status = client.getStatus(file.getPath(), LengthMode.SEALED);
     simulation.runFor(Duration.ofSeconds(10));
+    assertThat(status).isCompleted().isNotCompletedExceptionally();
+    assertThat(delete).isNotDone();
     boolean answered = usage.isDone();
     network.heal();
     simulation.await(delete);

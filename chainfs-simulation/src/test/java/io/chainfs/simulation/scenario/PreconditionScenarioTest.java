@@ -21,10 +21,12 @@ class PreconditionScenarioTest extends Scenario {
     AsyncClient client = cluster.getDefaultClient().getClient();
     file.writeAndFlush(100);
     long fileId = simulation.await(client.getStatus(file.getPath(), LengthMode.SEALED)).fileId();
-    for (var member : file.locateChain()) {
+    var chain = file.locateChain();
+    CompletableFuture<?> delete = client.delete(file.getPath(), /* recursive= */ false);
+    awaitUnfencedDeletion();
+    for (var member : chain) {
       cluster.getMetadataHosts().forEach(host -> network.block(host.getName(), member.getName()));
     }
-    CompletableFuture<?> delete = client.delete(file.getPath(), /* recursive= */ false);
     simulation.runFor(Duration.ofSeconds(1));
 
     CompletableFuture<?> call =

@@ -1,5 +1,7 @@
 package io.chainfs.simulation.scenario;
 
+import io.chainfs.metadata.state.store.RecordStore;
+import io.chainfs.metadata.state.store.Table;
 import io.chainfs.protocol.AdminMethods;
 import io.chainfs.protocol.ChainFrames;
 import io.chainfs.protocol.FrameType;
@@ -8,6 +10,7 @@ import io.chainfs.protocol.message.FollowReplicaResponse;
 import io.chainfs.protocol.message.ListOpenFilesRequest;
 import io.chainfs.simulation.cluster.ClusterOptions;
 import io.chainfs.simulation.cluster.Frames;
+import io.chainfs.simulation.cluster.MetadataHost;
 import io.chainfs.simulation.cluster.SimulatedCluster;
 import io.chainfs.simulation.cluster.SimulatedHost;
 import io.chainfs.transport.simulation.BandwidthLimit;
@@ -58,6 +61,15 @@ abstract class Scenario {
           }
         });
     return intercepted;
+  }
+
+  /**
+   * Returns between a deletion's commit and its fence, so that a fault can delay only the fence.
+   */
+  void awaitUnfencedDeletion() {
+    MetadataHost leader = cluster.awaitLeader();
+    simulation.runUntil(
+        () -> !new RecordStore(leader.getStore(), 0).loadTable(Table.UNFENCED_DELETIONS).isEmpty());
   }
 
   /** Answers the leader in place of each standby, so that a rebuild must copy its whole block. */

@@ -164,8 +164,9 @@ class SnapshotScenarioTest extends Scenario {
     List<StorageHost> chain = file.locateChain();
     simulation.await(startSnapshot());
     file.getClient().crash();
-    chain.forEach(StorageHost::crash);
     client.getClient().delete(file.getPath(), /* recursive= */ false);
+    awaitUnfencedDeletion();
+    chain.forEach(StorageHost::crash);
     simulation.runFor(Duration.ofSeconds(1));
     cluster.restoreMetadata(cluster.backUpMetadata(), chain);
     simulation.runFor(Duration.ofSeconds(20));

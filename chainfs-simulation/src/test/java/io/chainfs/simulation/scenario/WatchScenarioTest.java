@@ -29,6 +29,8 @@ class WatchScenarioTest extends Scenario {
   void deletionIsDeliveredOnlyAfterItsWriterIsFenced() {
     file.writeAndFlush(100);
     CompletableFuture<WatchResponse> poll = startPoll("/", getCursor());
+    client.delete(file.getPath(), /* recursive= */ false);
+    awaitUnfencedDeletion();
     cluster
         .getMetadataHosts()
         .forEach(
@@ -36,7 +38,6 @@ class WatchScenarioTest extends Scenario {
                 cluster
                     .getStorageHosts()
                     .forEach(node -> network.block(member.getName(), node.getName())));
-    client.delete(file.getPath(), /* recursive= */ false);
     simulation.runFor(Duration.ofSeconds(5));
     assertThat(poll).isNotDone();
     network.heal();

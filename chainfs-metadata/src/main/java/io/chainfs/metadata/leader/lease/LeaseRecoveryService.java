@@ -172,6 +172,11 @@ public final class LeaseRecoveryService {
         () -> Stream.of(fences).filter(fence -> !fence.isDone()).count());
   }
 
+  boolean isFenced(long fileId) {
+    Recovery recovery = recoveries.get(fileId);
+    return recovery != null && recovery.fenced.isDone();
+  }
+
   public boolean isRecovering(long fileId) {
     return recoveries.containsKey(fileId);
   }

@@ -81,6 +81,11 @@ public interface LeaderServices extends StateListener {
    */
   CompletableFuture<Void> fenceDeletedBlocks(List<BlockRecord> blocks);
 
+  /** Completes if a deletion of these files could fence their writers now, or fails. */
+  default CompletableFuture<Void> probeChains(List<OpenFile> files) {
+    return CompletableFuture.completedFuture(null);
+  }
+
   /** Completes once each file is closed, or its lease recovery has stopped its writer. */
   CompletableFuture<Void> awaitFences(List<OpenFile> files);
 

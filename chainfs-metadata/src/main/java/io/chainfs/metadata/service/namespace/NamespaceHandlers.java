@@ -507,11 +507,14 @@ public final class NamespaceHandlers {
     }
     Command command = createCommand(peer, request.getCall()).setDelete(delete).build();
     RequestClass requestClass = request.getRecursive() ? RequestClass.BULK : RequestClass.NAMESPACE;
-    CompletableFuture<CommandResult> applied =
-        request.getRecursive() && command.getCaller().getRestricted()
-            ? subtreeGuard.proposeAfterCheck(command, request.getPath())
-            : context.propose(command, requestClass);
-    return applied.thenApply(result -> Empty.getDefaultInstance());
+    return leader
+        .probeChains(state.listDeletedOpenFiles(command.getCaller(), command.getDelete()))
+        .thenCompose(
+            answered ->
+                request.getRecursive() && command.getCaller().getRestricted()
+                    ? subtreeGuard.proposeAfterCheck(command, request.getPath())
+                    : context.propose(command, requestClass))
+        .thenApply(result -> Empty.getDefaultInstance());
   }
 
   private boolean isTrashDisabled() {
