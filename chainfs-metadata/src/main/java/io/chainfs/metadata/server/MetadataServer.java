@@ -164,7 +164,7 @@ public final class MetadataServer implements AutoCloseable {
       return false;
     }
     MemberStatus status = current.getStatus();
-    return status.getVoting() && !status.getLeaderAddress().isEmpty();
+    return status.getVoting() && !status.getLeaderAddress().isEmpty() && !current.hasApplyBacklog();
   }
 
   private void handleUncaughtError(Throwable error) {

@@ -8,6 +8,7 @@ import io.chainfs.metadata.kv.KeyValueStore;
 import io.chainfs.protocol.ChainFsException;
 import io.chainfs.protocol.message.ErrorCode;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -15,6 +16,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
 
 /** A minimal state machine that stores each entry under its index and checks the log's contract. */
 public final class RecordingService implements ReplicatedLog.Listener {
@@ -23,6 +25,7 @@ public final class RecordingService implements ReplicatedLog.Listener {
   private final AtomicInteger snapshotCount = new AtomicInteger();
   private final AtomicBoolean corruptNextWrite = new AtomicBoolean();
   private volatile boolean leader;
+  private volatile Duration applyDelay = Duration.ZERO;
 
   public RecordingService(KeyValueStore store) {
     this.store = store;
@@ -50,6 +53,10 @@ public final class RecordingService implements ReplicatedLog.Listener {
     corruptNextWrite.set(true);
   }
 
+  public void setApplyDelay(Duration applyDelay) {
+    this.applyDelay = applyDelay;
+  }
+
   public boolean isLeader() {
     return leader;
   }
@@ -61,6 +68,7 @@ public final class RecordingService implements ReplicatedLog.Listener {
   @Override
   public void applyEntry(long index, ByteString entry) {
     assertThat(index).isGreaterThan(store.getAppliedIndex());
+    LockSupport.parkNanos(applyDelay.toNanos());
     byte[] key = ByteBuffer.allocate(9).put((byte) 1).putLong(index).array();
     store.write(
         List.of(

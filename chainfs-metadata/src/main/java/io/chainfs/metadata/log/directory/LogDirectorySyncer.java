@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.nio.channels.ClosedByInterruptException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -24,6 +25,7 @@ public final class LogDirectorySyncer {
   private @Nullable Path syncedOpenSegment;
   private @Nullable IOException failure;
   private @Nullable Object syncedVote;
+  private final AtomicLong segmentStepCount = new AtomicLong();
 
   public LogDirectorySyncer(
       Path logDirectory, SyncFunction syncFunction, Consumer<Throwable> fatalErrorHandler) {
@@ -60,13 +62,21 @@ public final class LogDirectorySyncer {
   /** Closing a segment renames it, so the common case costs one {@code stat}. */
   public synchronized void syncIfSegmentChanged() throws IOException {
     if (syncedOpenSegment == null || !Files.exists(syncedOpenSegment)) {
+      // The log writer has just synced the segment's header.
+      segmentStepCount.incrementAndGet();
       sync();
+      segmentStepCount.incrementAndGet();
       syncedOpenSegment =
           DurableFiles.listDirectory(logDirectory).stream()
               .filter(file -> file.getFileName().toString().startsWith(SegmentFile.OPEN_PREFIX))
               .findFirst()
               .orElse(null);
     }
+  }
+
+  /** Grows with each of the syncs that precede that of a segment's first entry. Takes no lock. */
+  public long getSegmentStepCount() {
+    return segmentStepCount.get();
   }
 
   /** A truncation may create a new segment under the name of the synced one. */

@@ -185,6 +185,12 @@ public final class GroupMember implements AutoCloseable {
         && (status.getLeaderAddress().isEmpty() || log.getAppliedTerm() < status.getTerm());
   }
 
+  /** Returns whether this member would need seconds to apply the log before it could lead. */
+  public boolean hasApplyBacklog() {
+    RaftNode node = log.getNode();
+    return node != null && !log.isLeader() && node.hasApplyBacklog();
+  }
+
   /** Returns whether a disk or the event loop has stalled, and other members can take over. */
   public boolean isStalled() {
     RaftNode node = log.getNode();

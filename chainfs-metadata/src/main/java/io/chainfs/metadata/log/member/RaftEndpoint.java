@@ -18,6 +18,7 @@ import io.chainfs.transport.Connection;
 import io.chainfs.transport.ConnectionHandler;
 import io.chainfs.transport.EventLoop;
 import io.chainfs.transport.rpc.RpcServer;
+import io.netty.buffer.ByteBuf;
 import java.io.IOException;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
@@ -40,6 +41,9 @@ public final class RaftEndpoint {
   private final RpcServer rpcServer;
   private final RatisLog log;
   private final AtomicReference<String> lastRefusedId = new AtomicReference<>("");
+
+  /** Confined to {@link #loop}. */
+  private long partialRequestCount;
 
   /**
    * Handles one request at a time. Ratis would acknowledge a retransmitted entry while the sync of
@@ -78,6 +82,7 @@ public final class RaftEndpoint {
                 RaftTerm.newBuilder()
                     .setTerm(getRecipient(query.getRecipientId()).getWitnessedTerm())
                     .setDigest(log.getDigests().findDigest(query.getDigestIndex()))
+                    .setPartialRequestCount(partialRequestCount)
                     .build()));
     rpcServer.register(
         RaftMethods.REJOIN_GROUP,
@@ -85,7 +90,7 @@ public final class RaftEndpoint {
   }
 
   ConnectionHandler accept(Connection connection) {
-    return rpcServer.accept(connection);
+    return new ProgressHandler(rpcServer.accept(connection));
   }
 
   void close() {
@@ -121,5 +126,40 @@ public final class RaftEndpoint {
           ErrorCode.UNAVAILABLE, "memberId=" + memberId + " is not running at this address");
     }
     return node;
+  }
+
+  /**
+   * Reports the progress of a request that takes long to arrive. Only a leader's are that large.
+   */
+  private final class ProgressHandler implements ConnectionHandler {
+    private final ConnectionHandler handler;
+
+    /** Any frame can arrive in two reads, so its first part does not count. */
+    private boolean frameStarted;
+
+    ProgressHandler(ConnectionHandler handler) {
+      this.handler = handler;
+    }
+
+    @Override
+    public void onFrame(ByteBuf frame) throws IOException {
+      frameStarted = false;
+      handler.onFrame(frame);
+    }
+
+    @Override
+    public void onPartialFrame() {
+      RaftNode node = log.getNode();
+      if (frameStarted && node != null) {
+        partialRequestCount++;
+        node.getRequestHandler().recordPartialRequest();
+      }
+      frameStarted = true;
+    }
+
+    @Override
+    public void onClosed(ChainFsException cause) {
+      handler.onClosed(cause);
+    }
   }
 }

@@ -4,6 +4,7 @@ import com.google.protobuf.MessageLite;
 import io.chainfs.metadata.log.Tasks;
 import io.chainfs.metadata.message.GroupPeer;
 import io.chainfs.metadata.message.PeerState;
+import io.chainfs.metadata.message.TermQuery;
 import io.chainfs.protocol.ChainFsException;
 import io.chainfs.protocol.RpcMethod;
 import io.chainfs.protocol.StorageMethods;
@@ -18,6 +19,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -26,13 +28,56 @@ import org.slf4j.LoggerFactory;
 public final class PeerClient {
   private static final Logger LOG = LoggerFactory.getLogger(PeerClient.class);
   private static final Duration QUERY_TIMEOUT = Duration.ofSeconds(2);
+  private static final Set<ErrorCode> NO_ANSWER = Set.of(ErrorCode.UNAVAILABLE, ErrorCode.TIMEOUT);
 
+  private final Network network;
   private final EventLoop loop;
   private final RpcClient rpcClient;
 
   public PeerClient(Network network) {
+    this.network = network;
     loop = network.getEventLoop();
     rpcClient = new RpcClient(network);
+  }
+
+  /** Returns a client that shares no connection with this one. */
+  public PeerClient createSeparateClient() {
+    return new PeerClient(network);
+  }
+
+  /** Closes the connections, and fails the pending and later calls. Does not block. */
+  public void close() {
+    Tasks.submit(
+        loop,
+        () -> {
+          rpcClient.close();
+          return true;
+        });
+  }
+
+  /**
+   * Returns whether {@code member} answers on a new connection. Its client port does not know the
+   * method, and refuses it without involving the service's event loop.
+   */
+  public CompletableFuture<Boolean> probePort(
+      GroupPeer member, boolean clientPort, Duration timeout) {
+    PeerClient client = createSeparateClient();
+    TermQuery query = TermQuery.newBuilder().setRecipientId(member.getMemberId()).build();
+    return Tasks.startCall(
+            loop,
+            () ->
+                client.rpcClient.call(
+                    clientPort
+                        ? member.getAddress()
+                        : GroupPeers.toRaftAddress(member.getAddress()),
+                    RaftMethods.GET_TERM,
+                    query,
+                    timeout))
+        .handle(
+            (answer, error) -> {
+              client.close();
+              return error == null || !NO_ANSWER.contains(ChainFsException.from(error).getCode());
+            });
   }
 
   /** Calls the Raft port of the member whose client RPC address is {@code address}. */

@@ -4,11 +4,16 @@ import com.google.protobuf.ByteString;
 import io.chainfs.metadata.kv.CheckpointReader;
 import io.chainfs.metadata.kv.CorruptStateException;
 import io.chainfs.metadata.log.Tasks;
+import io.chainfs.metadata.log.peer.PeerClient;
 import io.chainfs.metadata.log.snapshot.Snapshot;
+import io.chainfs.metadata.message.RaftMessage;
 import io.chainfs.metadata.message.SnapshotChunk;
 import io.chainfs.metadata.message.SnapshotChunkReply;
+import io.chainfs.protocol.ChainFsException;
+import io.chainfs.protocol.message.ErrorCode;
 import java.io.IOException;
 import java.io.InterruptedIOException;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Comparator;
 import java.util.List;
@@ -40,6 +45,10 @@ final class FollowerAppender extends LogAppenderBase {
   private static final int HEARTBEATS_PER_ELECTION_TIMEOUT = 8;
   private static final int MAX_PENDING_CHUNKS = 6;
   private static final long LOG_RETENTION_TIMEOUT_MILLIS = 30_000;
+  private static final Duration SNAPSHOT_CHUNK_TIMEOUT = Duration.ofSeconds(30);
+
+  /** A larger request would delay the probes on a slow link, so it gets another connection. */
+  private static final int MAX_SHARED_REQUEST_BYTES = 64 << 10;
 
   private final RaftTransport transport;
   private final OldMajorityBarrier barrier;
@@ -49,6 +58,11 @@ final class FollowerAppender extends LogAppenderBase {
   private final Semaphore wakeUps = new Semaphore(0);
   private volatile boolean failing;
   private volatile long sendingSnapshotIndex;
+  private volatile RaftMessage lastReply = RaftMessage.getDefaultInstance();
+  private PeerClient transferClient;
+
+  /** The follower's last reported {@code partial_request_count}. */
+  private volatile long partialRequestCount;
 
   /** The last index that the follower has stored and Ratis was not told of, or 0. */
   private long unreportedIndex;
@@ -62,6 +76,7 @@ final class FollowerAppender extends LogAppenderBase {
       Consumer<IOException> corruptionHandler) {
     super(division, leaderState, follower);
     this.transport = transport;
+    transferClient = transport.createTransferClient();
     this.barrier = barrier;
     term = division.getInfo().getCurrentTerm();
     this.corruptionHandler = corruptionHandler;
@@ -83,6 +98,28 @@ final class FollowerAppender extends LogAppenderBase {
     return sendingSnapshotIndex;
   }
 
+  String getAddress() {
+    return getFollower().getPeer().getAddress();
+  }
+
+  long getMatchIndex() {
+    return getFollower().getMatchIndex();
+  }
+
+  /** Returns 0 for a follower of a release before 0.6.0. */
+  long getAppliedIndex() {
+    return lastReply.getAppliedIndex();
+  }
+
+  boolean hasApplyBacklog() {
+    return lastReply.getApplyBacklog();
+  }
+
+  /** Returns whether the follower can connect to a majority, but not to this leader. */
+  boolean isLeaderUnreachable() {
+    return lastReply.getLeaderUnreachable();
+  }
+
   boolean isResponsive() {
     return !failing
         && getFollower().getLastRpcResponseTime().elapsedTimeMs()
@@ -96,6 +133,14 @@ final class FollowerAppender extends LogAppenderBase {
 
   @Override
   public void run() throws InterruptedException, IOException {
+    try {
+      replicateLog();
+    } finally {
+      transferClient.close();
+    }
+  }
+
+  private void replicateLog() throws InterruptedException, IOException {
     while (isRunning()) {
       try {
         SnapshotInfo snapshot = shouldInstallSnapshot();
@@ -136,10 +181,12 @@ final class FollowerAppender extends LogAppenderBase {
       corruptionHandler.accept(error);
     }
     if (!failing) {
-      LOGGER.warn(
-          "Replication to {} failed: {}", getFollower().getPeer().getAddress(), error.getMessage());
+      LOGGER.warn("Replication to {} failed: {}", getAddress(), error.getMessage());
       failing = true;
     }
+    // The abandoned requests must not compete with their repetition for the link.
+    transferClient.close();
+    transferClient = transport.createTransferClient();
     checkStagingProgress();
     wakeUps.drainPermits();
     Thread.sleep(heartbeatIntervalMillis);
@@ -159,8 +206,16 @@ final class FollowerAppender extends LogAppenderBase {
     }
     FollowerInfo follower = getFollower();
     follower.updateLastRpcSendTime(request.getEntriesCount() == 0);
+    RaftMessage message =
+        request.getSerializedSize() > MAX_SHARED_REQUEST_BYTES
+            ? awaitReply(
+                transport.transferEntries(transferClient, request), RaftTransport.REQUEST_TIMEOUT)
+            // The call's own timeout expires first, and replaces a silent connection.
+            : awaitReply(
+                transport.sendEntries(request), RaftTransport.REQUEST_TIMEOUT.multipliedBy(2));
+    lastReply = message;
     AppendEntriesReplyProto reply =
-        AppendEntriesReplyProto.parseFrom(awaitReply(transport.sendEntries(request)));
+        AppendEntriesReplyProto.parseFrom(message.getPayload().toByteArray());
     switch (reply.getResult()) {
       case SUCCESS -> {
         if (request.getEntriesCount() > 0) {
@@ -194,7 +249,8 @@ final class FollowerAppender extends LogAppenderBase {
       }
       getFollower().updateLastRpcSendTime(false);
       replies.add(
-          transport.sendSnapshotChunk(createChunk(snapshot, chunkIndex, reader.readChunk())));
+          transport.sendSnapshotChunk(
+              transferClient, createChunk(snapshot, chunkIndex, reader.readChunk())));
       // The first chunk may be refused, and the last one installs.
       installed =
           awaitChunkReplies(replies, chunkIndex == 0 || !reader.hasNext() ? 0 : MAX_PENDING_CHUNKS);
@@ -225,7 +281,7 @@ final class FollowerAppender extends LogAppenderBase {
       Queue<CompletableFuture<SnapshotChunkReply>> replies, int maxPendingCount)
       throws IOException, InterruptedException {
     while (replies.size() > maxPendingCount) {
-      SnapshotChunkReply reply = awaitReply(replies.remove());
+      SnapshotChunkReply reply = awaitReply(replies.remove(), SNAPSHOT_CHUNK_TIMEOUT);
       if (reply.getRejected()) {
         throw reportRejection(reply.getTerm());
       }
@@ -248,18 +304,33 @@ final class FollowerAppender extends LogAppenderBase {
   }
 
   /**
-   * While the follower's disk delays the reply, its answers to probes show that it is reachable.
+   * While the follower's disk or link delays the reply, its answers to probes show that it is
+   * reachable. {@code silenceTimeout} restarts whenever they show that more of a request has
+   * arrived.
    */
-  private <R> R awaitReply(CompletableFuture<R> reply) throws IOException, InterruptedException {
+  private <R> R awaitReply(CompletableFuture<R> reply, Duration silenceTimeout)
+      throws IOException, InterruptedException {
     CountDownLatch completed = new CountDownLatch(1);
     reply.whenComplete((result, error) -> completed.countDown());
+    long observedCount = partialRequestCount;
+    // Counted in polls, so a pause of this process adds none.
+    long silenceMillis = 0;
     while (!completed.await(heartbeatIntervalMillis, TimeUnit.MILLISECONDS)) {
+      long currentCount = partialRequestCount;
+      silenceMillis = currentCount == observedCount ? silenceMillis + heartbeatIntervalMillis : 0;
+      observedCount = currentCount;
+      if (silenceMillis >= silenceTimeout.toMillis()) {
+        throw new ChainFsException(
+            ErrorCode.TIMEOUT,
+            "the follower neither received nor answered the request for " + silenceMillis + " ms");
+      }
       transport
           .queryTerm(getFollowerId())
           .thenAccept(
               answer -> {
                 if (answer.getTerm() <= term) {
                   getFollower().updateLastRpcResponseTime();
+                  partialRequestCount = answer.getPartialRequestCount();
                 }
               });
     }

@@ -2,6 +2,7 @@ package io.chainfs.metadata.log.ratis;
 
 import com.google.protobuf.UnsafeByteOperations;
 import io.chainfs.metadata.kv.CorruptStateException;
+import io.chainfs.metadata.log.LogPosition;
 import io.chainfs.metadata.log.directory.CopyMarker;
 import io.chainfs.metadata.log.snapshot.Snapshot;
 import io.chainfs.metadata.log.snapshot.SnapshotReceiver;
@@ -11,6 +12,7 @@ import io.chainfs.metadata.message.SnapshotChunkReply;
 import io.chainfs.protocol.ChainFsException;
 import io.chainfs.protocol.message.ErrorCode;
 import java.io.IOException;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
@@ -22,6 +24,9 @@ import org.apache.ratis.util.function.CheckedSupplier;
 
 /** Passes peers' requests to Ratis, and makes each reply durable. Handles one request at a time. */
 public final class PeerRequestHandler {
+  /** A leader whose request takes longer to arrive is replaced if a majority waits for it. */
+  private static final long MAX_ARRIVAL_NANOS = TimeUnit.SECONDS.toNanos(10);
+
   private final RaftNode node;
   private final SnapshotReceiver snapshotReceiver;
   private final Consumer<Throwable> fatalErrorHandler;
@@ -29,6 +34,9 @@ public final class PeerRequestHandler {
   private long lastCallId;
   private volatile boolean appending;
   private volatile long lastAppendNanos = System.nanoTime();
+
+  /** Like {@link #lastAppendNanos}, but includes the parts of a request that is still arriving. */
+  private volatile long lastContactNanos = lastAppendNanos;
 
   PeerRequestHandler(RaftNode node, Consumer<Throwable> fatalErrorHandler) {
     this.fatalErrorHandler = fatalErrorHandler;
@@ -55,9 +63,20 @@ public final class PeerRequestHandler {
     return appending;
   }
 
-  /** Returns the time since the last request of a leader was handled. Thread-safe. */
+  /**
+   * Counts a part of a request as a heartbeat, which the leader sends only after it. Thread-safe.
+   */
+  public void recordPartialRequest() {
+    long nowNanos = System.nanoTime();
+    if (nowNanos - lastAppendNanos < MAX_ARRIVAL_NANOS) {
+      lastContactNanos = nowNanos;
+      node.getElectionControl().resetElectionTimer();
+    }
+  }
+
+  /** Returns the time since a leader's request last arrived or was handled. Thread-safe. */
   long getSilenceNanos() {
-    return appending ? 0 : System.nanoTime() - lastAppendNanos;
+    return appending ? 0 : System.nanoTime() - lastContactNanos;
   }
 
   /** A follower's log derives from its leader's, so it adopts that leader's {@link CopyMarker}. */
@@ -75,7 +94,7 @@ public final class PeerRequestHandler {
         && node.hasCaughtUp(request.getLeaderTerm(), request.getLeaderCommit())) {
       marker.setCopy(false);
     }
-    return createReply(reply.toByteArray());
+    return node.describeFollower(createReply(reply.toByteArray()).toBuilder()).build();
   }
 
   private AppendEntriesReplyProto appendEntries(AppendEntriesRequestProto request)
@@ -85,6 +104,7 @@ public final class PeerRequestHandler {
       return appendDurably(request);
     } finally {
       lastAppendNanos = System.nanoTime();
+      lastContactNanos = lastAppendNanos;
       appending = false;
     }
   }
@@ -94,6 +114,9 @@ public final class PeerRequestHandler {
     node.getGate().checkLeader(request.getLeaderTerm());
     checkOrder(request.getLeaderTerm(), request.getServerRequest().getCallId());
     AppendEntriesReplyProto reply = callRatis(() -> node.getServer().appendEntries(request));
+    if (reply.getResult() != AppendEntriesReplyProto.AppendResult.NOT_LEADER) {
+      node.recordLeaderCommit(new LogPosition(request.getLeaderTerm(), request.getLeaderCommit()));
+    }
     if (reply.getResult() == AppendEntriesReplyProto.AppendResult.SUCCESS) {
       if (request.getEntriesCount() > 0) {
         node.getElectionControl().registerConfigurations(request.getEntries(0).getIndex());

@@ -20,12 +20,17 @@ public final class ProgressMonitor implements AutoCloseable {
 
   private static final class IndexProgress {
     private long lastIndex;
+    private long lastStepCount;
     private long progressNanos = System.nanoTime();
 
-    /** Returns the time since {@code index} last changed or was at {@code targetIndex}. */
-    long measureStallNanos(long index, long targetIndex) {
-      if (index != lastIndex || index >= targetIndex) {
+    /**
+     * Returns the time since {@code index} or {@code stepCount} last changed, or the former was at
+     * {@code targetIndex}.
+     */
+    long measureStallNanos(long index, long targetIndex, long stepCount) {
+      if (index != lastIndex || index >= targetIndex || stepCount != lastStepCount) {
         lastIndex = index;
+        lastStepCount = stepCount;
         progressNanos = System.nanoTime();
       }
       return System.nanoTime() - progressNanos;
@@ -58,9 +63,12 @@ public final class ProgressMonitor implements AutoCloseable {
           Math.max(node.getSyncedIndex(), node.getSnapshots().getLatest().getIndex());
       long stallNanos =
           Math.max(
-              syncProgress.measureStallNanos(syncedIndex, node.getLastIndex()),
+              syncProgress.measureStallNanos(
+                  syncedIndex,
+                  node.getLastIndex(),
+                  node.getDirectorySyncer().getSegmentStepCount()),
               applyProgress.measureStallNanos(
-                  context.log().getAppliedPosition().index(), node.getCommittedIndex()));
+                  context.log().getAppliedPosition().index(), node.getCommittedIndex(), 0));
       node.getGate().recordProgress(System.nanoTime() - stallNanos);
     } catch (IOException | RuntimeException e) {
       LOG.debug("The Raft server is restarting or has stopped", e);

@@ -15,6 +15,7 @@ import io.chainfs.metadata.log.snapshot.Snapshot;
 import io.chainfs.metadata.log.snapshot.SnapshotStore;
 import io.chainfs.metadata.message.GroupPeer;
 import io.chainfs.metadata.message.PeerState;
+import io.chainfs.metadata.message.RaftMessage;
 import io.chainfs.protocol.ChainFsException;
 import io.chainfs.protocol.message.ErrorCode;
 import java.io.IOException;
@@ -45,7 +46,6 @@ import org.apache.ratis.server.DivisionInfo;
 import org.apache.ratis.server.RaftConfiguration;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.impl.ElectionControl;
-import org.apache.ratis.server.leader.FollowerInfo;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.storage.RaftStorage;
 import org.apache.ratis.util.LifeCycle;
@@ -81,10 +81,15 @@ public final class RaftNode implements AutoCloseable {
   private final LogDirectorySyncer directorySyncer;
   private final VoteGate gate = new VoteGate();
   private final RaftTransport transport;
+  private final ApplyBacklog applyBacklog = new ApplyBacklog();
 
   private final ClientId clientId = ClientId.randomId();
   private volatile Instance instance;
   private volatile boolean leaderDown;
+
+  /** The term whose leader accepts no connection from this member, or -1. */
+  private volatile long unreachableLeaderTerm = -1;
+
   private boolean closed;
 
   /** Loads the latest snapshot into the store and starts Ratis behind a closed {@link VoteGate}. */
@@ -209,6 +214,28 @@ public final class RaftNode implements AutoCloseable {
   boolean hasCaughtUp(long term, long leaderCommitIndex) {
     // A new leader learns the commit index only with the first entry of its term.
     return context.log().getAppliedTerm() == term && getCommittedIndex() >= leaderCommitIndex;
+  }
+
+  /** {@code commit} has the term and the commit index of a leader's request. */
+  void recordLeaderCommit(LogPosition commit) {
+    applyBacklog.recordCommit(commit, context.log().getAppliedPosition(), System.nanoTime());
+  }
+
+  /** Returns whether this follower lags its leader by seconds, or has yet to catch up once. */
+  public boolean hasApplyBacklog() {
+    return applyBacklog.isPresent(context.log().getAppliedPosition(), System.nanoTime());
+  }
+
+  void setUnreachableLeaderTerm(long term) {
+    unreachableLeaderTerm = term;
+  }
+
+  /** Sets the fields of {@code reply} by which the leader selects a successor. */
+  RaftMessage.Builder describeFollower(RaftMessage.Builder reply) {
+    return reply
+        .setAppliedIndex(context.log().getAppliedPosition().index())
+        .setApplyBacklog(hasApplyBacklog())
+        .setLeaderUnreachable(unreachableLeaderTerm == getTerm());
   }
 
   ElectionControl getElectionControl() {
@@ -390,19 +417,27 @@ public final class RaftNode implements AutoCloseable {
       if (leaderId == null || !isLeaderSilent()) {
         return;
       }
-      LogPosition last = getLastPosition();
-      getElections()
-          .acceptTransfer(
-              StartLeaderElectionRequestProto.newBuilder()
-                  .setServerRequest(
-                      RaftRpcRequestProto.newBuilder()
-                          .setRequestorId(leaderId.toByteString())
-                          .setReplyId(getServer().getId().toByteString())
-                          .setRaftGroupId(
-                              RaftGroupIdProto.newBuilder().setId(GROUP_ID.toByteString())))
-                  .setLeaderLastEntry(TermIndex.valueOf(last.term(), last.index()).toProto())
-                  .build());
+      getElections().acceptTransfer(createTransferRequest(leaderId, getServer().getId()));
     }
+  }
+
+  /** Blocks until {@code successor} answers. Ratis transfers only after applying the whole log. */
+  void requestElection(FollowerAppender successor) throws IOException {
+    transport.startLeaderElection(
+        createTransferRequest(getServer().getId(), successor.getFollowerId()));
+  }
+
+  private StartLeaderElectionRequestProto createTransferRequest(
+      RaftPeerId leaderId, RaftPeerId successorId) {
+    LogPosition last = getLastPosition();
+    return StartLeaderElectionRequestProto.newBuilder()
+        .setServerRequest(
+            RaftRpcRequestProto.newBuilder()
+                .setRequestorId(leaderId.toByteString())
+                .setReplyId(successorId.toByteString())
+                .setRaftGroupId(RaftGroupIdProto.newBuilder().setId(GROUP_ID.toByteString())))
+        .setLeaderLastEntry(TermIndex.valueOf(last.term(), last.index()).toProto())
+        .build();
   }
 
   public long getLastIndex() {
@@ -486,27 +521,26 @@ public final class RaftNode implements AutoCloseable {
     getResponsiveVoters().stream()
         .max(
             Comparator.comparing(
-                    (FollowerInfo follower) ->
-                        follower.getPeer().getAddress().equals(preferredAddress))
-                .thenComparingLong(FollowerInfo::getMatchIndex))
-        .ifPresent(follower -> requestTransfer(follower.getId()));
+                    (FollowerAppender voter) -> voter.getAddress().equals(preferredAddress))
+                .thenComparing(voter -> !voter.hasApplyBacklog())
+                .thenComparingLong(FollowerAppender::getMatchIndex))
+        .ifPresent(voter -> requestTransfer(voter.getFollowerId()));
     if (getInfo().isLeader()) {
       requestTransfer(null);
     }
   }
 
   /** Resigns and blocks for the transfer, without waiting for a snapshot that is being written. */
-  void transferLeadershipTo(FollowerInfo successor) {
-    context.log().transferLeadership(successor.getPeer().getAddress());
-    requestTransfer(successor.getId());
+  void transferLeadershipTo(FollowerAppender successor) {
+    context.log().resignFor(successor.getAddress());
+    requestTransfer(successor.getFollowerId());
   }
 
   /** Returns the voters that answer this leader, without itself. */
-  List<FollowerInfo> getResponsiveVoters() {
+  List<FollowerAppender> getResponsiveVoters() {
     return transport.getRunningAppenders().stream()
         .filter(FollowerAppender::isResponsive)
-        .map(FollowerAppender::getFollower)
-        .filter(follower -> getConfiguration().getPeer(follower.getId()) != null)
+        .filter(appender -> getConfiguration().getPeer(appender.getFollowerId()) != null)
         .toList();
   }
 

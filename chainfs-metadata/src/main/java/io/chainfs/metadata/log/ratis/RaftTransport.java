@@ -49,8 +49,10 @@ import org.jspecify.annotations.Nullable;
 
 /** Sends the requests of Ratis over ChainFS RPC. {@link PeerRequestHandler} receives them. */
 final class RaftTransport implements ServerFactory, RaftServerRpc {
-  private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(5);
-  private static final Duration SNAPSHOT_CHUNK_TIMEOUT = Duration.ofSeconds(30);
+  static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(5);
+
+  /** Only an upper bound: {@link FollowerAppender} ends a transfer that makes no progress. */
+  private static final Duration TRANSFER_TIMEOUT = Duration.ofMinutes(10);
 
   /** {@code fromCopy} tells that the voter may have lost entries that it had acknowledged. */
   record VoteReply(RequestVoteReplyProto vote, boolean fromCopy) {}
@@ -127,13 +129,28 @@ final class RaftTransport implements ServerFactory, RaftServerRpc {
   @Override
   public AppendEntriesReplyProto appendEntries(AppendEntriesRequestProto request)
       throws IOException {
-    return AppendEntriesReplyProto.parseFrom(Tasks.await(sendEntries(request)));
+    return AppendEntriesReplyProto.parseFrom(
+        Tasks.await(sendEntries(request)).getPayload().toByteArray());
   }
 
-  /** Returns the serialized reply. */
-  CompletableFuture<byte[]> sendEntries(AppendEntriesRequestProto request) {
-    return send(RaftMethods.APPEND_ENTRIES, request.getServerRequest(), request.toByteArray())
-        .thenApply(reply -> reply.getPayload().toByteArray());
+  CompletableFuture<RaftMessage> sendEntries(AppendEntriesRequestProto request) {
+    return send(RaftMethods.APPEND_ENTRIES, request.getServerRequest(), request.toByteArray());
+  }
+
+  /** Returns a client for large requests, behind which no probe or vote request may queue. */
+  PeerClient createTransferClient() {
+    return peerClient.createSeparateClient();
+  }
+
+  CompletableFuture<RaftMessage> transferEntries(
+      PeerClient transferClient, AppendEntriesRequestProto request) {
+    RaftMessage message = createMessage(request.getServerRequest(), request.toByteArray());
+    return callUnlessStalled(
+        transferClient,
+        message.getRecipientId(),
+        RaftMethods.APPEND_ENTRIES,
+        message,
+        TRANSFER_TIMEOUT);
   }
 
   @Override
@@ -142,12 +159,14 @@ final class RaftTransport implements ServerFactory, RaftServerRpc {
     throw new IOException("snapshots are transferred by FollowerAppender, not by Ratis");
   }
 
-  CompletableFuture<SnapshotChunkReply> sendSnapshotChunk(SnapshotChunk chunk) {
+  CompletableFuture<SnapshotChunkReply> sendSnapshotChunk(
+      PeerClient transferClient, SnapshotChunk chunk) {
     return callUnlessStalled(
-        RaftPeerId.valueOf(chunk.getRecipientId()),
+        transferClient,
+        chunk.getRecipientId(),
         RaftMethods.INSTALL_SNAPSHOT,
         chunk,
-        SNAPSHOT_CHUNK_TIMEOUT);
+        TRANSFER_TIMEOUT);
   }
 
   @Override
@@ -167,26 +186,28 @@ final class RaftTransport implements ServerFactory, RaftServerRpc {
 
   private CompletableFuture<RaftMessage> send(
       RpcMethod<RaftMessage, RaftMessage> method, RaftRpcRequestProto header, byte[] payload) {
-    RaftPeerId recipientId = RaftPeerId.valueOf(header.getReplyId());
-    RaftMessage message =
-        RaftMessage.newBuilder()
-            .setRecipientId(recipientId.toString())
-            .setPayload(UnsafeByteOperations.unsafeWrap(payload))
-            .setFromCopy(copyMarker.isCopy())
-            .build();
+    RaftMessage message = createMessage(header, payload);
+    return callUnlessStalled(
+        peerClient, message.getRecipientId(), method, message, REQUEST_TIMEOUT);
+  }
 
-    return callUnlessStalled(recipientId, method, message, REQUEST_TIMEOUT);
+  private RaftMessage createMessage(RaftRpcRequestProto header, byte[] payload) {
+    return RaftMessage.newBuilder()
+        .setRecipientId(RaftPeerId.valueOf(header.getReplyId()).toString())
+        .setPayload(UnsafeByteOperations.unsafeWrap(payload))
+        .setFromCopy(copyMarker.isCopy())
+        .build();
   }
 
   /** Without its heartbeats and vote requests, the peers of a stalled member elect another. */
   private <Q extends MessageLite, R extends MessageLite> CompletableFuture<R> callUnlessStalled(
-      RaftPeerId peerId, RpcMethod<Q, R> method, Q request, Duration timeout) {
+      PeerClient client, String recipientId, RpcMethod<Q, R> method, Q request, Duration timeout) {
     return gate.isStalled()
         ? CompletableFuture.failedFuture(
             new ChainFsException(
                 ErrorCode.UNAVAILABLE,
                 "this member has stalled; check the disks of metadata.directory and of its log files"))
-        : peerClient.callMember(getAddress(peerId), method, request, timeout);
+        : client.callMember(getAddress(RaftPeerId.valueOf(recipientId)), method, request, timeout);
   }
 
   private String getAddress(RaftPeerId peerId) {

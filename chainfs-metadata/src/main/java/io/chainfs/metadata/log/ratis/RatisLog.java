@@ -172,6 +172,17 @@ public final class RatisLog implements ReplicatedLog {
 
   @Override
   public void transferLeadership(String address) {
+    RaftNode currentNode = getNode();
+    // A successor with a backlog would serve nothing, and return the leadership.
+    if (currentNode != null
+        && currentNode.getResponsiveVoters().stream()
+            .noneMatch(voter -> voter.getAddress().equals(address) && voter.hasApplyBacklog())) {
+      resignFor(address);
+    }
+  }
+
+  /** Ends the service's leadership, and makes {@code address} the preferred next leader. */
+  void resignFor(String address) {
     LeadershipConfirmer current = leadership;
     if (current != null) {
       successorAddress.set(address);

@@ -39,9 +39,13 @@ public final class VoteGate {
     progressNanos = nanoTime;
   }
 
+  long getProgressNanos() {
+    return progressNanos;
+  }
+
   /** Does no I/O and takes no lock. */
   public boolean isStalled() {
-    return System.nanoTime() - progressNanos > STALL_TIMEOUT.toNanos();
+    return System.nanoTime() - getProgressNanos() > STALL_TIMEOUT.toNanos();
   }
 
   boolean isOpen() {

@@ -78,6 +78,14 @@ public final class ElectionControl {
     }
   }
 
+  /** Takes no lock, and has no effect unless this member is a follower. */
+  public void resetElectionTimer() {
+    server
+        .getRole()
+        .getFollowerState()
+        .ifPresent(timer -> timer.updateLastRpcTime(FollowerState.UpdateType.REQUEST_VOTE));
+  }
+
   /**
    * Votes regardless of the own configuration, which may be outdated, as Raft specifies. Ratis
    * refuses unless it names both the candidate and this member.
@@ -106,10 +114,7 @@ public final class ElectionControl {
                   <= 0
               && (request.getPreVote() || tryCastVote(candidateId, request.getCandidateTerm()));
       if (granted) {
-        server
-            .getRole()
-            .getFollowerState()
-            .ifPresent(timer -> timer.updateLastRpcTime(FollowerState.UpdateType.REQUEST_VOTE));
+        resetElectionTimer();
       }
       return ServerProtoUtils.toRequestVoteReplyProto(
           candidateId,

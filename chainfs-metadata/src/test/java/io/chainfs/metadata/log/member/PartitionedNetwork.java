@@ -17,10 +17,12 @@ import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import java.io.IOException;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 
 /** A real network whose outgoing connections to blocked addresses are closed. */
@@ -36,6 +38,8 @@ final class PartitionedNetwork implements Network {
   private final Map<Connection, String> connections = new HashMap<>();
   private Set<String> blockedAddresses = Set.of();
   private volatile long maxReceivedIndex = Long.MAX_VALUE;
+  private final Map<String, String> proxyAddresses = new ConcurrentHashMap<>();
+  private final Map<ConnectionHandler, Set<Integer>> receivedMethodIds = new ConcurrentHashMap<>();
 
   PartitionedNetwork(Network network) {
     this.network = network;
@@ -51,6 +55,16 @@ final class PartitionedNetwork implements Network {
     maxReceivedIndex = logIndex;
   }
 
+  /** Applies to later connections. */
+  void setProxy(String address, String proxyAddress) {
+    proxyAddresses.put(address, proxyAddress);
+  }
+
+  /** Returns the IDs of the requested methods, for each accepted connection. */
+  Collection<Set<Integer>> getReceivedMethodIds() {
+    return receivedMethodIds.values();
+  }
+
   void setBlockedAddresses(Set<String> addresses) throws IOException {
     Tasks.runAndWait(
         getEventLoop(),
@@ -62,7 +76,8 @@ final class PartitionedNetwork implements Network {
 
   @Override
   public Connection connect(String address, TrafficClass trafficClass, ConnectionHandler handler) {
-    Connection connection = network.connect(address, trafficClass, handler);
+    Connection connection =
+        network.connect(proxyAddresses.getOrDefault(address, address), trafficClass, handler);
     connections.put(connection, address);
     closeBlockedConnections();
     return connection;
@@ -137,6 +152,9 @@ final class PartitionedNetwork implements Network {
     @Override
     public void onFrame(ByteBuf frame) throws IOException {
       RpcFrame request = RpcFrame.decode(frame.duplicate(), FrameType.REQUEST);
+      receivedMethodIds
+          .computeIfAbsent(this, key -> ConcurrentHashMap.newKeySet())
+          .add(request.code());
       byte[] bytes =
           request.code() == RaftMethods.APPEND_ENTRIES.id()
               ? truncateEntries(request)
@@ -153,6 +171,11 @@ final class PartitionedNetwork implements Network {
                     handler.onFrame(Unpooled.wrappedBuffer(bytes));
                     return true;
                   }));
+    }
+
+    @Override
+    public void onPartialFrame() {
+      handler.onPartialFrame();
     }
 
     @Override

@@ -49,6 +49,22 @@ class SnapshotTest extends GroupTestBase {
     assertThat(lagging.getStatus().getMemberId()).isEqualTo(memberId);
   }
 
+  /** On a slow link, a leader whose probes wait behind the chunks would step down. */
+  @Test
+  void chunksShareNoConnectionWithProbes() throws IOException {
+    group.setSetting("metadata.snapshot.log.size", "16KiB");
+    TestMember lagging = group.start(3).get(0);
+    crashUntilLogIsPurged(lagging);
+
+    lagging.start();
+    group.awaitConvergence();
+
+    assertThat(lagging.getReceivedMethodIds())
+        .filteredOn(methodIds -> methodIds.contains(RaftMethods.INSTALL_SNAPSHOT.id()))
+        .isNotEmpty()
+        .noneMatch(methodIds -> methodIds.contains(RaftMethods.GET_TERM.id()));
+  }
+
   @Test
   void diskErrorDuringATransferStopsTheReceiver() throws IOException {
     group.setSetting("metadata.snapshot.log.size", "16KiB");

@@ -19,6 +19,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -46,6 +47,7 @@ final class TestMember {
       (methodId, delivery) -> delivery.run();
   private volatile CompletableFuture<Void> diskRecovery = CompletableFuture.completedFuture(null);
   private volatile Duration syncDelay = Duration.ZERO;
+  private Duration applyDelay = Duration.ZERO;
   private String clusterUuid = "test-uuid";
   private volatile boolean historyForked;
   private NettyTransport transport;
@@ -126,6 +128,7 @@ final class TestMember {
             errorHandler,
             this::sync);
     service = new RecordingService(member.getStore());
+    service.setApplyDelay(applyDelay);
     member.start();
   }
 
@@ -192,6 +195,20 @@ final class TestMember {
     }
     serviceNetwork.setBlockedAddresses(addresses);
     raftNetwork.setBlockedAddresses(addresses);
+  }
+
+  /** Applies until the next start. */
+  void setProxy(TestMember peer, String proxyAddress) throws IOException {
+    raftNetwork.setProxy(GroupPeers.toRaftAddress(peer.address), proxyAddress);
+  }
+
+  Collection<Set<Integer>> getReceivedMethodIds() {
+    return raftNetwork.getReceivedMethodIds();
+  }
+
+  void setApplyDelay(Duration delay) {
+    applyDelay = delay;
+    service.setApplyDelay(delay);
   }
 
   void setInterceptor(PartitionedNetwork.Interceptor interceptor) {

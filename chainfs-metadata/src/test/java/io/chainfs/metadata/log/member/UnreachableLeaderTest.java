@@ -1,9 +1,10 @@
 package io.chainfs.metadata.log.member;
 
-import io.chainfs.testing.ExpectedFailure;
+import io.chainfs.metadata.log.peer.RaftMethods;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 
 class UnreachableLeaderTest extends GroupTestBase {
@@ -11,7 +12,6 @@ class UnreachableLeaderTest extends GroupTestBase {
   private static final int ROUND_COUNT = 5;
 
   @Test
-  @ExpectedFailure("another leader")
   void leaderThatAcceptsNoConnectionIsReplaced() throws IOException {
     group.start(3);
     for (int round = 0; round < ROUND_COUNT; round++) {
@@ -27,5 +27,24 @@ class UnreachableLeaderTest extends GroupTestBase {
       group.heal();
       group.awaitConvergence();
     }
+  }
+
+  @Test
+  void followersThatCanConnectToNobodyGetNoLeadership() throws IOException {
+    List<TestMember> members = group.start(3);
+    AtomicBoolean transferRequested = new AtomicBoolean();
+    for (TestMember follower : group.getOthers(group.awaitLeader())) {
+      follower.setBlockedPeers(members);
+      follower.setInterceptor(
+          (methodId, delivery) -> {
+            transferRequested.compareAndSet(false, methodId == RaftMethods.START_ELECTION.id());
+            delivery.run();
+          });
+    }
+
+    TestGroup.awaitCondition()
+        .failFast(transferRequested::get)
+        .during(Duration.ofSeconds(3))
+        .until(() -> true);
   }
 }

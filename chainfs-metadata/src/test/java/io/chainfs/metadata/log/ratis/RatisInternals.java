@@ -6,6 +6,10 @@ import java.io.IOException;
 public final class RatisInternals {
   private RatisInternals() {}
 
+  public static long getProgressNanos(RaftNode node) {
+    return node.getGate().getProgressNanos();
+  }
+
   public static Object getServerLock(RaftNode node) throws IOException {
     return node.getServer().getDivision(node.getServer().getGroupIds().iterator().next());
   }
