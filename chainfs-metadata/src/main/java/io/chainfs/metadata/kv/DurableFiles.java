@@ -61,7 +61,8 @@ public final class DurableFiles {
 
   /** Atomically replaces the content of {@code file}. */
   public static void replaceFile(Path file, byte[] content) throws IOException {
-    Path temporaryFile = file.resolveSibling("replacement.tmp");
+    // Another thread may be replacing another file of the directory.
+    Path temporaryFile = file.resolveSibling(file.getFileName() + ".replacement.tmp");
     Files.deleteIfExists(temporaryFile);
     createPrivateFile(temporaryFile);
     Files.write(temporaryFile, content);

@@ -74,6 +74,14 @@ public interface ReplicatedLog {
   /** Makes the applied state durable soon. A restart replays later entries only under a leader. */
   default void requestSnapshot() {}
 
+  /**
+   * Completes on the loop once the other voters have applied what this leader has, or after a
+   * timeout.
+   */
+  default CompletableFuture<Void> awaitFollowers() {
+    return CompletableFuture.completedFuture(null);
+  }
+
   /** Ends the current leadership, preferably in favor of the member at {@code address}. */
   void transferLeadership(String address);
 

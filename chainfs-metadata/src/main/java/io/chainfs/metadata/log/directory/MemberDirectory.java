@@ -139,7 +139,7 @@ public final class MemberDirectory implements AutoCloseable {
     return storedIdentity;
   }
 
-  public void writeIdentity(MemberIdentity identity) throws IOException {
+  public synchronized void writeIdentity(MemberIdentity identity) throws IOException {
     identity.write(getIdentityFile(), formatVersion);
     storedIdentity = identity;
   }
@@ -150,17 +150,21 @@ public final class MemberDirectory implements AutoCloseable {
     return identity == null ? "" : identity.clusterUuid();
   }
 
-  public void recordClusterUuid(String clusterUuid) throws IOException {
+  public synchronized void recordClusterUuid(String clusterUuid) throws IOException {
     if (!clusterUuid.isEmpty()) {
       writeIdentity(requireNonNull(storedIdentity).withClusterUuid(clusterUuid));
     }
   }
 
-  /** Raises the format version if earlier releases cannot apply the committed level. */
+  /**
+   * Raises the format version if earlier releases cannot apply the committed level. Thread-safe.
+   */
   public void recordFeatureLevel(int level) throws IOException {
     if (level >= RAISING_FEATURE_LEVEL && formatVersion < MemberIdentity.RAISED_FORMAT_VERSION) {
-      formatVersion = MemberIdentity.RAISED_FORMAT_VERSION;
-      writeIdentity(requireNonNull(storedIdentity));
+      synchronized (this) {
+        formatVersion = MemberIdentity.RAISED_FORMAT_VERSION;
+        writeIdentity(requireNonNull(storedIdentity));
+      }
     }
   }
 

@@ -88,6 +88,7 @@ public final class GroupMember implements AutoCloseable {
     serviceLoop = serviceNetwork.getEventLoop();
     MemberDirectory directory = MemberDirectory.open(settings);
     log = new RatisLog(serviceNetwork, directory, this::fail);
+    log.setApplyHook(() -> directory.recordFeatureLevel(service.getAppliedFeatureLevel()));
     context =
         new MemberContext(
             settings,

@@ -133,6 +133,7 @@ final class NodeMaintenance {
     }
   }
 
+  /** Covers a level that arrives in a snapshot. The log's apply hook records that of an entry. */
   private void recordFeatureLevel() throws IOException {
     context.directory().recordFeatureLevel(context.queryState(ClusterView::getAppliedFeatureLevel));
   }

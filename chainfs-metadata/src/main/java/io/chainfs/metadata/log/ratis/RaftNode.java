@@ -544,6 +544,13 @@ public final class RaftNode implements AutoCloseable {
         .toList();
   }
 
+  /** Returns true on a member that does not lead. */
+  boolean haveVotersApplied(long index) {
+    return transport.getRunningAppenders().stream()
+        .filter(appender -> getConfiguration().getPeer(appender.getFollowerId()) != null)
+        .allMatch(voter -> voter.getAppliedIndex() >= index);
+  }
+
   private void requestTransfer(@Nullable RaftPeerId successorId) {
     long timeoutMillis = 2L * instance.division().properties().maxRpcTimeoutMs();
     try {

@@ -58,6 +58,9 @@ public final class RatisLog implements ReplicatedLog {
   /** A member that does not lead has no reads to serve, and may be replaying its log to lead. */
   private static final Duration CATCH_UP_TIME_SLICE = Duration.ofMillis(20);
 
+  private static final Duration FOLLOWER_TIMEOUT = Duration.ofSeconds(10);
+  private static final Duration FOLLOWER_POLL_INTERVAL = Duration.ofMillis(10);
+
   private record CommittedEntry(LogPosition position, @Nullable ByteString data) {}
 
   private final EventLoop loop;
@@ -82,6 +85,7 @@ public final class RatisLog implements ReplicatedLog {
   private volatile @Nullable LeadershipConfirmer leadership;
 
   private volatile Runnable leadershipCheck = () -> {};
+  private volatile Tasks.Action applyHook = () -> {};
   private @Nullable Listener listener;
   private boolean sliceScheduled;
 
@@ -168,6 +172,29 @@ public final class RatisLog implements ReplicatedLog {
 
   public boolean takeSnapshotRequest() {
     return snapshotRequested.getAndSet(false);
+  }
+
+  @Override
+  public CompletableFuture<Void> awaitFollowers() {
+    CompletableFuture<Void> result = new CompletableFuture<>();
+    pollFollowers(store.getAppliedIndex(), loop.nanoTime() + FOLLOWER_TIMEOUT.toNanos(), result);
+    return result;
+  }
+
+  /** Even the first poll waits, because the caller may run before the entry's apply hook. */
+  private void pollFollowers(long index, long deadlineNanos, CompletableFuture<Void> result) {
+    loop.schedule(
+        FOLLOWER_POLL_INTERVAL,
+        () -> {
+          RaftNode currentNode = getNode();
+          if (currentNode == null
+              || currentNode.haveVotersApplied(index)
+              || loop.nanoTime() - deadlineNanos >= 0) {
+            result.complete(null);
+          } else {
+            pollFollowers(index, deadlineNanos, result);
+          }
+        });
   }
 
   @Override
@@ -265,6 +292,11 @@ public final class RatisLog implements ReplicatedLog {
   /** {@code check} runs on the loop before each leadership, and may halt the log. */
   public void setLeadershipCheck(Runnable check) {
     leadershipCheck = check;
+  }
+
+  /** {@code hook} runs on the loop after each entry of the service, and may block briefly. */
+  public void setApplyHook(Tasks.Action hook) {
+    applyHook = hook;
   }
 
   public boolean isLeader() {
@@ -397,6 +429,11 @@ public final class RatisLog implements ReplicatedLog {
       applyingTerm = position.term();
       requireNonNull(listener).applyEntry(position.index(), entry);
       applyNanos.addAndGet(loop.nanoTime() - startNanos);
+      try {
+        applyHook.run();
+      } catch (IOException e) {
+        fatalErrorHandler.accept(e);
+      }
     }
     appliedBytes.addAndGet(ENTRY_OVERHEAD_BYTES + (entry == null ? 0L : entry.size()));
     appliedPosition = position;

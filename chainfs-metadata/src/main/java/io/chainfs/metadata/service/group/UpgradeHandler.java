@@ -74,7 +74,12 @@ public final class UpgradeHandler {
               "cannot finalize featureLevel=%d: a member was added during the query of the servers"
                   .formatted(level)));
     }
-    return context.commitFeatureLevel(level).thenCompose(committed -> notifyNodes());
+    // Earlier releases refuse a member's directory only once it has applied the level.
+    return context
+        .commitFeatureLevel(level)
+        .thenCompose(
+            committed ->
+                CompletableFuture.allOf(dependencies.log().awaitFollowers(), notifyNodes()));
   }
 
   /** A node that misses this call learns the level from its next heartbeat. */

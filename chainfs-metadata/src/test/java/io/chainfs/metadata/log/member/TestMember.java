@@ -48,6 +48,7 @@ final class TestMember {
   private volatile CompletableFuture<Void> diskRecovery = CompletableFuture.completedFuture(null);
   private volatile Duration syncDelay = Duration.ZERO;
   private Duration applyDelay = Duration.ZERO;
+  private volatile long finalizationIndex = Long.MAX_VALUE;
   private String clusterUuid = "test-uuid";
   private volatile boolean historyForked;
   private NettyTransport transport;
@@ -106,6 +107,11 @@ final class TestMember {
           @Override
           public int getFeatureLevel() {
             return VersionRange.FEATURE_LEVELS.max();
+          }
+
+          @Override
+          public int getAppliedFeatureLevel() {
+            return member.getStore().getAppliedIndex() >= finalizationIndex ? getFeatureLevel() : 0;
           }
 
           @Override
@@ -225,6 +231,15 @@ final class TestMember {
     return TestGroup.awaitCondition()
         .ignoreException(CompletionException.class)
         .until(() -> peerClient.queryPeer(address).join().getLastIndex(), index -> true);
+  }
+
+  /** The applied state has the highest feature level from {@code logIndex} on. */
+  void setFinalizationIndex(long logIndex) {
+    finalizationIndex = logIndex;
+  }
+
+  CompletableFuture<Void> awaitFollowers() {
+    return callOnLoop(member.getLog()::awaitFollowers);
   }
 
   void setClusterUuid(String clusterUuid) {
