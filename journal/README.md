@@ -208,6 +208,7 @@ One file for each design decision, and one in [bugs](bugs) for each class of bug
 - [The gateway reported a replaced or renamed file as absent](bugs/gateway-replaced-file.md)
 - [Gateways' clients got old content or a false success](bugs/gateway-serves-old-content.md)
 - [`replace-member` removed nothing, and group commands were not relayed](bugs/group-commands.md)
+- [The metadata group served nothing although a majority ran](bugs/group-stalls-beside-a-majority.md)
 - [A Hadoop stream's `close` succeeded without its bytes](bugs/hadoop-close-hides-failure.md)
 - [The Hadoop connector mishandled three ordinary inputs](bugs/hadoop-ordinary-input.md)
 - [`hadoop fs -ls` ended with "Fatal internal error"](bugs/hadoop-shell-unknown-length.md)
@@ -227,6 +228,7 @@ One file for each design decision, and one in [bugs](bugs) for each class of bug
 - [Damage in a journal was found late, and cost everything after it](bugs/journal-damage-found-late.md)
 - [Journal files took the inodes that a start needs](bugs/journal-takes-reserved-inodes.md)
 - [Keepalives hid a slow link](bugs/keepalive-hides-slow-link.md)
+- [A member on a copied directory counted as an original before it had caught up](bugs/lagging-copy-counts-as-original.md)
 - [A complete staged file could not be published](bugs/late-allocation.md)
 - [Late probes of the survivors prevented a rebuild](bugs/late-probes-block-rebuild.md)
 - [A late registration stopped the node's successor](bugs/late-registration-stops-successor.md)
@@ -265,6 +267,7 @@ One file for each design decision, and one in [bugs](bugs) for each class of bug
 - [A new directory was formatted in its bare mount point](bugs/new-directory-in-bare-mount-point.md)
 - [A new directory was refused while another was given up](bugs/new-directory-refused-beside-removed-volume.md)
 - [A majority with a slow disk elected no leader](bugs/no-election-with-a-slow-voter.md)
+- [0.5.0 opened a member's directory just after the finalization](bugs/old-release-opens-finalized-member.md)
 - [Three slow members split every vote](bugs/slow-members-split-every-vote.md)
 - [The launcher could still lower its own terminal](bugs/launcher-lowers-its-terminal.md)
 - [A node that could not serve stayed healthy](bugs/node-that-cannot-serve-stays-healthy.md)

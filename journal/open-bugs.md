@@ -9,8 +9,6 @@ The README's known issues list what users can meet. This page has the causes of 
 | `open` on a mount gives `ESTALE` beside replacements | `OPEN` has no signed handle from its `LOOKUP`, so it misses the trashed file, and the kernel retries once. |
 | A rename on a mount that fails with `EDQUOT` ends an idle lease on its destination | The lease is released before the rename. |
 | A mount never evicts directory nodes | `NodeTable` invalidates only files. |
-| The group stalls behind slow links, with slow syncs, or after electing a member with a backlog | Snapshot chunks share a connection with the probes; a batch has 5 s whatever its size; a term's first entry needs three syncs; `CANDIDATE_ORDER` ignores the applied index. |
-| For a second after a finalization, 0.5.0 still opens a member's directory and changes its log before it exits | The member raises its format only after it has applied the level. |
 | `admin status` omits bytes that only a snapshot has lost | Only `fsck` scans snapshots. |
 | Before the finalization, several fixes are partial | A destroyed journal batch costs all open replicas of its node. A mount truncates in two mutations, S3 deletes open logs permanently, a connector's deletion is decided just before its commit, and a deletion can revive a revoked handle. Without a trash, connectors delete open files. A sync and `tail -F` miss that a public directory has become private, and a multipart completion recreates such a directory as public. |
 
@@ -24,7 +22,7 @@ The stalls that only the record of 0.5.0 admits are unexamined, apart from [an i
 ## Leads
 
 - Once, on saturated cores, a group had no leader for 60 s after a move of a member and a kill of all. Ten repetitions recovered, and the logs were not kept.
-- Once, SIGTERM handed the leadership to a member that had just restarted, and nothing was served for 18 s. Once, a flush took 30 s during rolling kills on overloaded cores.
+- Once, a flush took 30 s during rolling kills on overloaded cores.
 - Hung reads on one disk mark the whole node as hung. A lease recovery may wait for replicas on a disk that was replaced without a restart.
 - `fsck DIRECTORY` omits a snapshot's deleted file while its recovery is pending. `quarantine --export` omits nodes that became unreachable before their first comparison.
 - The restore of an old backup sets the slewed clock back, which delays the expiry of all later files with explicit times. A primary whose clock is behind may make a mirror omit new files. A single sync may leave a read-only directory's mode widened.

@@ -16,6 +16,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.apache.ratis.proto.RaftProtos.CommitInfoProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
@@ -91,7 +92,7 @@ public final class PeerRequestHandler {
     AppendEntriesReplyProto reply = appendEntries(request);
     if (!message.getFromCopy()
         && reply.getResult() == AppendEntriesReplyProto.AppendResult.SUCCESS
-        && node.hasCaughtUp(request.getLeaderTerm(), request.getLeaderCommit())) {
+        && node.hasCaughtUp(request.getLeaderTerm(), getLeaderCommitIndex(request))) {
       marker.setCopy(false);
     }
     return node.describeFollower(createReply(reply.toByteArray()).toBuilder()).build();
@@ -115,7 +116,8 @@ public final class PeerRequestHandler {
     checkOrder(request.getLeaderTerm(), request.getServerRequest().getCallId());
     AppendEntriesReplyProto reply = callRatis(() -> node.getServer().appendEntries(request));
     if (reply.getResult() != AppendEntriesReplyProto.AppendResult.NOT_LEADER) {
-      node.recordLeaderCommit(new LogPosition(request.getLeaderTerm(), request.getLeaderCommit()));
+      node.recordLeaderCommit(
+          new LogPosition(request.getLeaderTerm(), getLeaderCommitIndex(request)));
     }
     if (reply.getResult() == AppendEntriesReplyProto.AppendResult.SUCCESS) {
       if (request.getEntriesCount() > 0) {
@@ -158,6 +160,15 @@ public final class PeerRequestHandler {
         StartLeaderElectionRequestProto.parseFrom(message.getPayload().toByteArray());
     node.getGate().checkLeader(request.getLeaderLastEntry().getTerm());
     return createReply(callRatis(() -> node.getElections().acceptTransfer(request)).toByteArray());
+  }
+
+  /** Ratis limits {@code leaderCommit} to the request's last entry. */
+  private static long getLeaderCommitIndex(AppendEntriesRequestProto request) {
+    return request.getCommitInfosList().stream()
+        .filter(
+            info -> info.getServer().getId().equals(request.getServerRequest().getRequestorId()))
+        .mapToLong(CommitInfoProto::getCommitIndex)
+        .reduce(request.getLeaderCommit(), Math::max);
   }
 
   private static <R> R callRatis(CheckedSupplier<R, IOException> call) throws IOException {

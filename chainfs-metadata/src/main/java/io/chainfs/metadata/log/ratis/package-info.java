@@ -25,6 +25,9 @@
  *   <li>Assumes that requests arrive in order: PeerRequestHandler (MessageFaultTest).
  *   <li>Forgets the configurations of a batch that truncates the log: PeerRequestHandler,
  *       ElectionControl (TruncatedLogTest).
+ *   <li>Limits a request's commit index to its entries: PeerRequestHandler (CopiedDirectoryTest).
+ *   <li>Transfers no leadership before the log is applied: SlowLeaderMonitor
+ *       (BackloggedLeaderTest).
  *   <li>Adopts the voters of a rejected snapshot, and keeps divergent entries: RaftNode restarts
  *       it, and retains more entries (MessageFaultTest, SnapshotTest).
  *   <li>Syncs no directory: LogDirectorySyncer (LogFaultTest).

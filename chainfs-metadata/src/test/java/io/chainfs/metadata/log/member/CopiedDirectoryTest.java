@@ -3,6 +3,10 @@ package io.chainfs.metadata.log.member;
 import static io.chainfs.metadata.log.member.TestGroup.awaitCondition;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.chainfs.metadata.log.ReplicatedLog;
+import io.chainfs.metadata.log.peer.RaftMethods;
+import io.chainfs.metadata.log.ratis.RaftNode;
+import io.chainfs.protocol.ChainFsException;
 import java.io.IOException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -32,6 +36,36 @@ class CopiedDirectoryTest extends GroupTestBase {
     follower.stop();
     follower.start();
     assertThat(follower.isFromCopy()).isFalse();
+  }
+
+  @Test
+  void followerOnACopyHasNotCaughtUpWhileItLacksACommittedBatch() throws IOException {
+    group.setSetting("metadata.election.timeout", "1s");
+    group.start(3);
+    TestMember follower = group.getOthers(group.awaitLeader()).get(0);
+    follower.stop();
+    follower.copyDisk();
+    // Each of these entries needs its own batch.
+    long lastIndex =
+        awaitCondition()
+            .ignoreException(ChainFsException.class)
+            .until(() -> group.commitBatch(2, ReplicatedLog.MAX_ENTRY_BYTES), index -> true);
+    follower.setInterceptor(
+        (methodId, delivery) -> {
+          RaftNode node = follower.getNode();
+          if (methodId != RaftMethods.APPEND_ENTRIES.id()
+              || (node != null && node.getLastIndex() < lastIndex - 1)) {
+            delivery.run();
+          }
+        });
+
+    follower.start();
+    awaitCondition().until(() -> follower.getStatus().getAppliedLogIndex() == lastIndex - 1);
+
+    assertThat(follower.isFromCopy()).isTrue();
+    assertThat(follower.getNode().hasApplyBacklog()).isTrue();
+    follower.setInterceptor((methodId, delivery) -> delivery.run());
+    awaitCondition().until(() -> !follower.isFromCopy());
   }
 
   @Test
