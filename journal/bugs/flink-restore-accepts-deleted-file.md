@@ -10,3 +10,9 @@ Nothing distinguishes the remaining cases, so the restore fails unless `fs.chain
 **Test.** `FlinkFileSystemIT.restoreFailsWithoutEvidenceOfTheCommit`.
 
 **Cost.** A job whose consumers move or permanently delete committed files needs that option.
+
+## A target in a deleted directory
+
+A model's review found that the restore failed after `rm -r` of a committed partition, because the trash lists only the deleted directory. Accepting any deleted ancestor would also accept a file that was never committed.
+`ListTrash` can now find the entry that contains a path, among up to 256 deletions of its ancestors. A leader of 0.5.0 ignores that field, so the restore then fails as before.
+`FlinkFileSystemIT.restoreFindsItsTargetInADeletedDirectory` failed without it.

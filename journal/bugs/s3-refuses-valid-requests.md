@@ -11,8 +11,17 @@ Found by four model testers.
 | A deleted bucket's uploads held their quota for 7 days. | Only their age ended them. | From level 6, the expiry also ends uploads without a bucket. | `ObjectSafetyTest.uploadEndsWithItsBucket` |
 | `aws s3 cp` of a snapshot's file of 8 MiB got 403. | It first asks for the tags, whose lookup refused snapshots. | That lookup reads them. | `S3ObjectIT.fileOfASnapshotHasAnEmptyTagSet` |
 
-**Not fixed.** A download in ranges still fails if a new writer or an atomic append starts meanwhile, because a lease recovery before that may have discarded bytes that the reader saw.
-`S3ObjectIT.rangesOfALogKeepTheirVersionAcrossAppends` is an expected failure.
+## A download in ranges failed after the next append
+
+The ETag has the edit count, because a lease recovery may discard bytes that a reader saw. From level 6, an append stores the version that it extends in `Inode.oldest_prefix`, unless one is stored, and a recovery clears that.
+So the gateway knows which earlier ETags are still prefixes. `S3ObjectIT.rangesOfALogKeepTheirVersionAcrossAppends` and `rangesOfALogKeepTheirVersionAcrossWriters` failed before; `ConditionsTest` and `ObjectSafetyTest.oldestPrefixEndsAtTheLastLeaseRecovery` cover the refusals.
+
+| Rejected | Because |
+|---|---|
+| An ETag without the edit count for a closed file | It would change at every close, and downloads of open files would still fail. |
+| Storing only the last recovery | Recoveries from before the finalization would be unknown. |
+
+The field costs about 8 bytes per appended file. A download still gets 412 if a later writer than that of its ETag is recovered meanwhile, because the inode keeps no list of recoveries.
 
 A snapshot retains the blocks of an older file that was moved into its tree after it, and then deleted. Nothing records when a block arrived in a tree: directories move without touching their files,
 and a concat moves blocks between files. A wrong answer would free a snapshot's data, so this needs its own design. [Arrival epochs](snapshot-retains-foreign-blocks.md) have since fixed it.

@@ -12,6 +12,7 @@ import io.chainfs.protocol.message.FileInfo;
 import io.chainfs.protocol.message.ListDirectoryResponse;
 import io.chainfs.protocol.message.ListObjectsRequest;
 import io.chainfs.protocol.message.PathRequest;
+import io.chainfs.protocol.message.TrashSelection;
 import io.chainfs.protocol.message.WatchRequest;
 import java.io.IOException;
 import java.util.List;
@@ -24,7 +25,7 @@ import java.util.concurrent.CompletableFuture;
 /**
  * The calls of the S3 endpoint, which object.proto documents, and of a mirror. Thread-safe.
  *
- * <p>This class is not part of the API. It is public only for the gateway and the command line.
+ * <p>This class is not part of the API. It is public only for the connectors and the command line.
  */
 public final class ChainFsObjects {
   private static final Set<ErrorCode> ABSENCE_CODES =
@@ -41,6 +42,11 @@ public final class ChainFsObjects {
     return input.getFileInfo();
   }
 
+  /** Like {@link #getFile(ChainFsInputStream)}, with the stream's length. */
+  public static FileStatus getStatus(ChainFsInputStream input) {
+    return StatusReader.createStatus(getFile(input), input.getLength());
+  }
+
   public static Map<String, String> getHeaders(ChainFsInputStream input) {
     Map<String, String> headers = new TreeMap<>();
     getFile(input)
@@ -55,6 +61,20 @@ public final class ChainFsObjects {
     PathRequest request = PathRequest.newBuilder().setPath(path).build();
     return LoopCalls.callCancelable(
         client, scope -> scope.call(NamespaceMethods.GET_STATUS, request));
+  }
+
+  /**
+   * Returns whether this user's trash has {@code path}, by itself or in a deleted directory. A
+   * leader of release 0.5.0 finds only the former.
+   */
+  public boolean isInTrash(String path) throws IOException {
+    TrashSelection request =
+        TrashSelection.newBuilder().setPath(path).setFindContainer(true).build();
+    return LoopCalls.callCancelable(
+            client, scope -> scope.call(NamespaceMethods.LIST_TRASH, request))
+        .getEntriesList()
+        .stream()
+        .anyMatch(entry -> (path + "/").startsWith(entry.getPath() + "/"));
   }
 
   /** Like {@link ChainFsClient#watch}, with {@link WatchEvent.Type#PERMISSIONS}. */

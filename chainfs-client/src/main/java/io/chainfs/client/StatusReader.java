@@ -333,6 +333,11 @@ final class StatusReader {
         page.getWatchCursor());
   }
 
+  static FileStatus createStatus(FileInfo file, long length) {
+    return createStatus(
+        file.getPath(), file, Map.of(new FileVersion(file), new ResolvedLength(length, 0)));
+  }
+
   private static FileStatus createStatus(
       String path, FileInfo file, Map<FileVersion, ResolvedLength> lengths) {
     long length =

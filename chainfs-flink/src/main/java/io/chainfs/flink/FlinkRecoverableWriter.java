@@ -60,7 +60,7 @@ final class FlinkRecoverableWriter implements RecoverableWriter {
     /** Only the target proves a commit, because a hidden file can also have been deleted. */
     private void checkCommitted(PathNotFoundException cause) throws IOException {
       if (fileSystem.exists(file.targetPath())
-          || isInTrash(fileSystem.toClientPath(file.targetPath()))) {
+          || client.getObjects().isInTrash(fileSystem.toClientPath(file.targetPath()))) {
         return;
       }
       String message =
@@ -147,12 +147,6 @@ final class FlinkRecoverableWriter implements RecoverableWriter {
   @Override
   public SimpleVersionedSerializer<ResumeRecoverable> getResumeRecoverableSerializer() {
     return new StagedFile.Serializer<>(ResumeRecoverable.class);
-  }
-
-  private boolean isInTrash(String path) throws IOException {
-    List<String> deletedPaths = new ArrayList<>();
-    client.getTrash().visitEntries(path, entry -> deletedPaths.add(entry.path()));
-    return deletedPaths.contains(path);
   }
 
   private List<String> restoreParts(List<StagedFile.Part> parts) throws IOException {

@@ -332,6 +332,22 @@ class FlinkFileSystemIT {
   }
 
   @Test
+  void restoreFindsItsTargetInADeletedDirectory() throws IOException {
+    Path partition = new Path(directory, "day=1");
+    var committed = createWriter().open(new Path(partition, "hour=1/first")).closeForCommit();
+    var pending = createWriter().open(new Path(partition, "hour=1/second")).closeForCommit();
+    committed.commit();
+    try (ChainFsClient client = ChainFsClient.connect(CLUSTER_URI)) {
+      client.getTrash().delete(partition.getPath(), true);
+      client.createDirectories(partition.getPath() + "/hour=1");
+      client.getTrash().delete(partition.getPath(), true);
+    }
+
+    committed.commitAfterRecovery();
+    assertThatThrownBy(pending::commitAfterRecovery).hasMessageContaining("neither stagingPath");
+  }
+
+  @Test
   void overwriteAndDeletionMoveAnOpenFileToTheTrash() throws IOException {
     FileSystem fileSystem = directory.getFileSystem();
     for (int length = 1; length <= 2; length++) {

@@ -11,7 +11,6 @@ import io.chainfs.cli.testing.CommandRunner;
 import io.chainfs.cli.testing.S3Gateway;
 import io.chainfs.client.ChainFsOutputStream;
 import io.chainfs.client.FileStatus;
-import io.chainfs.testing.ExpectedFailure;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.Socket;
@@ -197,7 +196,6 @@ class S3ObjectIT extends S3TestBase {
   }
 
   @Test
-  @ExpectedFailure("pre-conditions")
   void rangesOfALogKeepTheirVersionAcrossAppends() {
     putText("log", "one,");
     appendText("log", 4, "two,");
@@ -208,6 +206,27 @@ class S3ObjectIT extends S3TestBase {
                     request -> request.bucket(bucket).key("log").ifMatch(etag).range("bytes=4-"))
                 .asUtf8String())
         .isEqualTo("two,");
+  }
+
+  @Test
+  void rangesOfALogKeepTheirVersionAcrossWriters() throws IOException {
+    List<String> etags = new ArrayList<>();
+    for (int index = 0; index < 3; index++) {
+      try (ChainFsOutputStream log = client.openResumable(getPath("log"), UUID.randomUUID())) {
+        log.write('a' + index);
+        log.flush();
+        etags.add(getEtag("log"));
+      }
+    }
+
+    for (int index = 0; index < 3; index++) {
+      String etag = etags.get(index);
+      ResponseBytes<GetObjectResponse> range =
+          s3.getObjectAsBytes(
+              request -> request.bucket(bucket).key("log").ifMatch(etag).range("bytes=0-"));
+      assertThat(range.asUtf8String()).isEqualTo("abc".substring(0, index + 1));
+      assertThat(range.response().eTag()).isEqualTo(etag);
+    }
   }
 
   @Test

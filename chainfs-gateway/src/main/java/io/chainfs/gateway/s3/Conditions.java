@@ -1,9 +1,12 @@
 package io.chainfs.gateway.s3;
 
 import io.chainfs.protocol.ObjectKeys;
+import io.chainfs.protocol.message.ContentVersion;
 import io.chainfs.protocol.message.FileInfo;
 import java.time.DateTimeException;
 import java.util.Map;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.eclipse.jetty.http.HttpDateTime;
 
@@ -13,6 +16,12 @@ import org.eclipse.jetty.http.HttpDateTime;
  * @param prefix empty, or that of a copy's source
  */
 record Conditions(Map<String, String> headers, String prefix) {
+  record Version(String etag, long length) {}
+
+  /** The groups are the edit count and the length. */
+  private static final Pattern DERIVED_ETAG =
+      Pattern.compile("[0-9a-f]+-[0-9a-f]+-([0-9a-f]{1,15})-([0-9a-f]{1,15})");
+
   /** Returns -1 for text that is no HTTP date. */
   static long parseDate(String text) {
     try {
@@ -31,20 +40,40 @@ record Conditions(Map<String, String> headers, String prefix) {
   }
 
   /**
-   * Returns the length of the version that a ranged read selects with {@code If-Match}. A log that
-   * has only grown since still has that version as its prefix, so a download in parts can finish.
+   * Returns the version that a ranged read selects with {@code If-Match}, or else the present one.
+   * A log that has only grown since still has that version as its prefix, so a download in parts
+   * can finish.
    */
-  long selectLength(FileInfo file, long length) {
+  Version selectVersion(FileInfo file, long length) {
+    Version present = new Version(ObjectKeys.getEtag(file, length), length);
     String etag = unquoteEtag(headers.getOrDefault(prefix + "if-match", ""));
-    String suffix = etag.substring(etag.lastIndexOf('-') + 1);
-    if (!headers.containsKey(prefix + "range") || !suffix.matches("[0-9a-f]{1,15}")) {
-      return length;
+    Matcher fields = DERIVED_ETAG.matcher(etag);
+    if (!headers.containsKey(prefix + "range")
+        || !file.getObject().getEtag().isEmpty()
+        || !fields.matches()) {
+      return present;
     }
-    long prefixLength = Long.parseLong(suffix, 16);
-    boolean derived = file.getObject().getEtag().isEmpty();
-    return derived && prefixLength < length && ObjectKeys.getEtag(file, prefixLength).equals(etag)
-        ? prefixLength
-        : length;
+    long editCount = Long.parseLong(fields.group(1), 16);
+    long prefixLength = Long.parseLong(fields.group(2), 16);
+    FileInfo earlier = file.toBuilder().setEditCount(editCount).build();
+    return prefixLength <= length
+            && isPrefix(file, editCount, prefixLength)
+            && ObjectKeys.getEtag(earlier, prefixLength).equals(etag)
+        ? new Version(etag, prefixLength)
+        : present;
+  }
+
+  /**
+   * A lease recovery may discard visible bytes, and the next writer puts others at their offset.
+   */
+  private static boolean isPrefix(FileInfo file, long editCount, long length) {
+    if (editCount >= file.getEditCount() || !file.hasOldestPrefix()) {
+      return editCount == file.getEditCount();
+    }
+    ContentVersion oldest = file.getOldestPrefix();
+    return editCount == oldest.getEditCount()
+        ? length <= oldest.getLength()
+        : editCount > oldest.getEditCount();
   }
 
   void checkPreconditions(FileInfo file, String etag) throws S3Exception {

@@ -151,13 +151,13 @@ record Copies(S3Call call, SlowResponse response) {
         FileInfo source =
             input == null ? call.requireObject(sourceName) : ChainFsObjects.getFile(input);
         Conditions conditions = new Conditions(call.exchange().getHeaders(), SOURCE_HEADER + "-");
-        long length = input == null ? 0 : conditions.selectLength(source, input.getLength());
-        String etag = ObjectKeys.getEtag(source, length);
-        conditions.checkPreconditions(source, etag);
-        if (conditions.isCached(source, etag)) {
+        Conditions.Version version =
+            conditions.selectVersion(source, input == null ? 0 : input.getLength());
+        conditions.checkPreconditions(source, version.etag());
+        if (conditions.isCached(source, version.etag())) {
           throw Conditions.createFailure();
         }
-        return attempt.copySource(source, input, length);
+        return attempt.copySource(source, input, version.length());
       } catch (SourceChangedException e) {
         // The next attempt reads the version that has the key now.
       }

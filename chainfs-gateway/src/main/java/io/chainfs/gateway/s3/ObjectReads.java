@@ -76,8 +76,9 @@ record ObjectReads(S3Call call, Semaphore largeBuffers) {
   private ContentRange sendHeaders(FileInfo file, long fileLength) throws S3Exception {
     S3Exchange exchange = call.exchange();
     Conditions conditions = new Conditions(exchange.getHeaders(), "");
-    long length = conditions.selectLength(file, fileLength);
-    String etag = ObjectKeys.getEtag(file, length);
+    Conditions.Version version = conditions.selectVersion(file, fileLength);
+    long length = version.length();
+    String etag = version.etag();
     conditions.checkPreconditions(file, etag);
     HttpFields.Mutable headers = exchange.getResponse().getHeaders();
     headers

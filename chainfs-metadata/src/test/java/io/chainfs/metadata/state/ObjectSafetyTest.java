@@ -10,6 +10,7 @@ import io.chainfs.protocol.ChainFsException;
 import io.chainfs.protocol.message.AccessLimit;
 import io.chainfs.protocol.message.ChangeObjectRequest;
 import io.chainfs.protocol.message.ChangeObjectRequest.Change;
+import io.chainfs.protocol.message.ContentVersion;
 import io.chainfs.protocol.message.ErrorCode;
 import io.chainfs.protocol.message.FileInfo;
 import io.chainfs.protocol.message.ObjectAttributes;
@@ -23,11 +24,10 @@ import org.junit.jupiter.params.provider.CsvSource;
 /** What S3's changes keep: bytes that they may not have seen, and the privacy of content. */
 class ObjectSafetyTest {
   private static final String PATH = "/bucket/a/key";
-  private static final ObjectName NAME =
-      ObjectName.newBuilder().setBucket("/bucket").setKey("a/key").build();
   private static final Caller ALICE = Caller.newBuilder().setUser("alice").build();
 
   private final StateFixture fixture = new StateFixture();
+  private ObjectName name = ObjectName.newBuilder().setBucket("/bucket").setKey("a/key").build();
 
   ObjectSafetyTest() {
     fixture.applyCommand(Commands.createDirectories("/bucket"));
@@ -96,6 +96,56 @@ class ObjectSafetyTest {
         .isEqualTo(Integer.parseInt(expectedMode, 8));
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "755, 700, /bucket/b, 755, 700",
+    "700, 755, /bucket/b, 700, 700",
+    "750, 700, /bucket/b, 700, 700",
+    "750, 700, /bucket/b/c, 750, 700",
+    "750, 750, /bucket/b/c, 750, 750"
+  })
+  void completionRecreatesOnlyPrivateAncestorsAsPrivate(
+      String outerMode,
+      String innerMode,
+      String movedPath,
+      String expectedOuterMode,
+      String expectedInnerMode)
+      throws ChainFsException {
+    name = name.toBuilder().setKey("b/c/key").build();
+    fixture.applyCommand(Commands.createDirectories("/bucket/b/c"));
+    fixture.applyCommand(
+        Commands.setAttributes("/bucket/b", "alice", "team", Integer.parseInt(outerMode, 8)));
+    fixture.applyCommand(
+        Commands.setAttributes("/bucket/b/c", "alice", "team", Integer.parseInt(innerMode, 8)));
+    ChangeObjectRequest.Builder completion = uploadParts(createLimit(0644, "", ""));
+    fixture.applyCommand(Commands.renamePath(movedPath, "/bucket/renamed", false));
+
+    applyChange(completion);
+
+    assertThat(fixture.state.getReader().getStatus(ADMIN, "/bucket/b").getMode())
+        .isEqualTo(Integer.parseInt(expectedOuterMode, 8));
+    assertThat(fixture.state.getReader().getStatus(ADMIN, "/bucket/b/c").getMode())
+        .isEqualTo(Integer.parseInt(expectedInnerMode, 8));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"700, team, false", "711, team, false", "750, team, false", "755, team, true"})
+  void deletionOfItsKeyKeepsAPrivateDirectoryWithAnUpload(
+      String mode, String group, boolean expectedRemoval) throws ChainFsException {
+    fixture.applyCommand(
+        Commands.setAttributes("/bucket/a", "alice", group, Integer.parseInt(mode, 8)));
+    long directoryId = fixture.state.getReader().getStatus(ADMIN, "/bucket/a").getFileId();
+    fixture.applyCommand(Commands.deletePath(PATH, false));
+    ChangeObjectRequest.Builder upload = stageFile(Change.PUT_OBJECT);
+
+    applyChange(createChange(Change.DELETE_OBJECT).setName(name.toBuilder().setKey("a/")));
+    applyChange(upload);
+
+    FileInfo directory = fixture.state.getReader().getStatus(ADMIN, "/bucket/a");
+    assertThat(directory.getMode()).isEqualTo(Integer.parseInt(mode, 8));
+    assertThat(directory.getFileId() != directoryId).isEqualTo(expectedRemoval);
+  }
+
   @Test
   void newContentHasNoStaleHeaders() throws ChainFsException {
     OpenWriterResponse writer =
@@ -111,6 +161,30 @@ class ObjectSafetyTest {
     assertThat(listHeaderNames()).containsExactly("content-type");
     fixture.applyCommand(Commands.truncateFile(PATH, 0));
     assertThat(listHeaderNames()).isEmpty();
+  }
+
+  @Test
+  void oldestPrefixEndsAtTheLastLeaseRecovery() throws ChainFsException {
+    OpenWriterResponse writer = fixture.applyCommand(Commands.appendFile(PATH)).getWriter();
+    fixture.applyCommand(Commands.commitPipeline(writer.getHandle(), 1, writer.getPipeline(), 0));
+    assertOldestPrefix(0, 10);
+
+    fixture.applyCommand(
+        Commands.finishRecovery(
+            fixture.applyCommand(Commands.startRecovery(PATH, 0)).getOpenFile(),
+            Commands.createRecoveredBlock(writer.getPipeline(), 5)));
+    assertThat(getStatus().hasOldestPrefix()).isFalse();
+
+    for (int round = 0; round < 2; round++) {
+      fixture.createClosedFile("/source", 7);
+      fixture.applyCommand(Commands.concatFiles(PATH, "/source"));
+      assertOldestPrefix(1, 15);
+    }
+  }
+
+  private void assertOldestPrefix(long editCount, long length) throws ChainFsException {
+    assertThat(getStatus().getOldestPrefix())
+        .isEqualTo(ContentVersion.newBuilder().setEditCount(editCount).setLength(length).build());
   }
 
   @Test
@@ -143,12 +217,12 @@ class ObjectSafetyTest {
     return AccessLimit.newBuilder().setMode(mode).setOwner(owner).setGroup(group).build();
   }
 
-  private static ChangeObjectRequest.Builder createChange(Change change) {
+  private ChangeObjectRequest.Builder createChange(Change change) {
     ChangeObjectRequest.Builder request =
-        ChangeObjectRequest.newBuilder().setChange(change).setName(NAME).setUseTrash(true);
+        ChangeObjectRequest.newBuilder().setChange(change).setName(name).setUseTrash(true);
     request.getAttributesBuilder().setEtag("digest");
-    for (String name : List.of("content-type", "x-amz-meta-mtime")) {
-      request.getAttributesBuilder().addHeadersBuilder().setName(name);
+    for (String headerName : List.of("content-type", "x-amz-meta-mtime")) {
+      request.getAttributesBuilder().addHeadersBuilder().setName(headerName);
     }
     return request;
   }
@@ -198,7 +272,7 @@ class ObjectSafetyTest {
   }
 
   private FileInfo getStatus() throws ChainFsException {
-    return fixture.state.getObjectReader().getStatus(ADMIN, NAME);
+    return fixture.state.getObjectReader().getStatus(ADMIN, name);
   }
 
   private List<String> listHeaderNames() throws ChainFsException {

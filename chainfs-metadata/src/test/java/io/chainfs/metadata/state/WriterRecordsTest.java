@@ -9,11 +9,13 @@ import io.chainfs.metadata.message.Inode;
 import io.chainfs.metadata.message.OpenFile;
 import io.chainfs.metadata.message.StartRecoveryCommand;
 import io.chainfs.metadata.state.store.Table;
+import io.chainfs.protocol.ChainFsException;
 import io.chainfs.protocol.message.OpenWriterResponse;
 import io.chainfs.protocol.message.WriterHandle;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 
 class WriterRecordsTest {
@@ -93,6 +95,34 @@ class WriterRecordsTest {
     fixture.formatVersion = 3;
     fixture.applyCommand(Commands.createDirectories("/finalized"));
     assertResumeRefused(WRITER_ID);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"6, 0, false", "6, 5, true", "5, 0, true"})
+  void abandonedResumeLeavesACompleteFileComplete(
+      int formatVersion, long addedLength, boolean expectedSuspension) throws ChainFsException {
+    fixture = new StateFixture(formatVersion);
+    fixture.applyCommand(Commands.sealAndClose(createFile(WRITER_ID), 100));
+
+    resumeAndSuspend(addedLength);
+    assertThat(isSuspended()).isEqualTo(expectedSuspension);
+    resumeAndSuspend(0);
+    assertThat(isSuspended()).isEqualTo(expectedSuspension);
+  }
+
+  private void resumeAndSuspend(long addedLength) {
+    OpenWriterResponse writer =
+        fixture.applyCommand(createResume(WRITER_ID).setLeaseTimeoutMillis(60_000)).getWriter();
+    Command.Builder close =
+        addedLength == 0
+            ? Commands.closeFile(writer.getHandle(), writer.getFile().getSealedLength())
+            : Commands.sealAndClose(writer, addedLength);
+    close.getCommitBuilder().setSuspend(true);
+    fixture.applyCommand(close);
+  }
+
+  private boolean isSuspended() throws ChainFsException {
+    return fixture.state.getReader().getStatus(StateFixture.ADMIN, PATH).getSuspended();
   }
 
   private void assertResumeRefused(String writerId) {

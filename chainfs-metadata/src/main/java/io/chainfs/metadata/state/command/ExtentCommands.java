@@ -91,7 +91,10 @@ public final class ExtentCommands {
   }
 
   private void storeFile(ResolvedPath resolved, Inode file, EventType eventType, long timeMillis) {
-    Inode edited = Namespace.countEdit(file, tables.counters);
+    Inode edited =
+        Namespace.countEdit(
+            Namespace.recordPrefix(file, resolved.getLastEntry().inode(), tables.counters),
+            tables.counters);
     namespace.updateInode(
         resolved.getLastEntry(),
         tables

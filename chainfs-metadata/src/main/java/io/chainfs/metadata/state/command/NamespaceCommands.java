@@ -38,6 +38,7 @@ import io.chainfs.protocol.message.SetAttributesRequest;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.function.IntUnaryOperator;
 
 /** Commands that change the directory tree. Each validates completely before its first write. */
 public final class NamespaceCommands {
@@ -266,18 +267,23 @@ public final class NamespaceCommands {
     SnapshotCommands.checkMove(tables, source, destination);
     Permissions.checkAccess(
         caller, destinationParent.inode(), Permissions.WRITE, destination.path());
+    // A mount ends an idle lease after LEASE_HELD, so the repeated rename must not fail.
+    boolean checksLeaseLast = tables.counters.getFeatureLevel().checksReplacedLeaseLast();
     if (destination.exists()) {
       destination.checkUnlink(caller);
+      long releasedBytes = 0;
       if (entry.isDirectory()) {
         destination.requireDirectory();
         destination.checkNoChildren();
         SnapshotCommands.checkDeletion(tables, destination);
+      } else if (checksLeaseLast) {
+        long replacedId = destination.requireFile().getFileId();
+        releasedBytes = tables.leases.getTree().getUsage(replacedId).reservedBytes();
       } else {
-        tables.leases.checkClosed(destination);
-        tables.writerRecords.checkNotSuspended(destination);
+        checkComplete(destination);
       }
       long freedLength = getFreedLength(destination, trashReplaced);
-      tables.quotas.checkGrowth(destination, List.of(source), -freedLength, -1);
+      tables.quotas.checkGrowth(destination, List.of(source), -freedLength, -1, releasedBytes);
     } else {
       tables.quotas.checkGrowth(destination, List.of(source), 0, 0);
     }
@@ -290,6 +296,9 @@ public final class NamespaceCommands {
           caller,
           source.path(),
           "must repeat the rename, because a concurrent call has changed which files it would expire");
+    }
+    if (checksLeaseLast && destination.exists() && !entry.isDirectory()) {
+      checkComplete(destination);
     }
 
     if (destination.exists()) {
@@ -316,6 +325,11 @@ public final class NamespaceCommands {
     tables.usage.countMove(source, destination);
     tables.unfencedDeletions.recordMove(source.path(), destination.path());
     tables.events.recordRename(source, timeMillis);
+  }
+
+  private void checkComplete(ResolvedPath resolved) throws ChainFsException {
+    tables.leases.checkClosed(resolved);
+    tables.writerRecords.checkNotSuspended(resolved);
   }
 
   public CommandResult deletePath(Caller caller, DeleteRequest request, long timeMillis)
@@ -549,6 +563,15 @@ public final class NamespaceCommands {
   /** Creates the missing directories below {@code ancestor} and returns the path's parent. */
   DirectoryEntry createAncestors(
       Caller caller, ResolvedPath resolved, DirectoryEntry ancestor, int mode, long timeMillis) {
+    return createAncestors(caller, resolved, ancestor, depth -> mode, timeMillis);
+  }
+
+  DirectoryEntry createAncestors(
+      Caller caller,
+      ResolvedPath resolved,
+      DirectoryEntry ancestor,
+      IntUnaryOperator modeByDepth,
+      long timeMillis) {
     List<String> names = resolved.path().names();
     if (resolved.getExistingDepth() >= names.size() - 1) {
       return ancestor;
@@ -559,6 +582,7 @@ public final class NamespaceCommands {
     int existingCount = entries.size();
     DirectoryEntry parent = ancestor;
     for (int index = resolved.getExistingDepth(); index < names.size() - 1; index++) {
+      int mode = modeByDepth.applyAsInt(index + 1);
       Inode directory = createDirectoryInode(caller, parent, mode, timeMillis);
       parent = namespace.linkUncountedChild(parent, names.get(index), directory, timeMillis);
       tables.leases.attachStagedFiles(parent);

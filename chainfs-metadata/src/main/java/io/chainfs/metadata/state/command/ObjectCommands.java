@@ -206,7 +206,7 @@ final class ObjectCommands {
     ResolvedPath resolved = object.resolved();
     DirectoryEntry entry = resolved.getLastEntry();
     resolved.checkUnlink(caller);
-    if (entry.inode().getChildCount() > 0) {
+    if (entry.inode().getChildCount() > 0 || protectsUpload(resolved)) {
       namespace.updateInode(entry, entry.inode().toBuilder().clearObject().build());
       return;
     }
@@ -240,6 +240,15 @@ final class ObjectCommands {
               .build(),
           timeMillis);
     }
+  }
+
+  /** Returns whether a running upload would create the empty directory again with more access. */
+  private boolean protectsUpload(ResolvedPath resolved) throws ChainFsException {
+    Inode entry = resolved.getLastEntry().inode();
+    return tables.counters.getFeatureLevel().recordsPrivateAncestors()
+        && tables.leases.getTree().containsInode(entry.getFileId())
+        && AccessLimits.isPrivateDirectory(
+            entry, resolved.requireParent().inode(), NamespaceCommands.DEFAULT_FILE_MODE);
   }
 
   /** Returns whether the directory has one child, and nothing that an upload would not restore. */

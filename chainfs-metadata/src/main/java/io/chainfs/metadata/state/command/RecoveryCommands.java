@@ -22,6 +22,7 @@ import io.chainfs.metadata.message.StateSummary;
 import io.chainfs.metadata.state.block.Blocks;
 import io.chainfs.metadata.state.block.Standbys;
 import io.chainfs.metadata.state.lease.WriterRecords;
+import io.chainfs.metadata.state.namespace.DirectoryEntry;
 import io.chainfs.metadata.state.namespace.Permissions;
 import io.chainfs.metadata.state.namespace.ResolvedPath;
 import io.chainfs.metadata.state.store.FeatureLevel;
@@ -146,6 +147,11 @@ public final class RecoveryCommands {
       openBlocks.stream().skip(command.getBlocksCount()).forEach(this::quarantineMembers);
     }
     sealedBlocks.forEach(block -> writers.sealBlock(file, block));
+    DirectoryEntry entry = tables.getEntry(file);
+    if (entry.inode().hasOldestPrefix()) {
+      // A reader may have seen bytes that this recovery discards.
+      tables.namespace.updateInode(entry, entry.inode().toBuilder().clearOldestPrefix().build());
+    }
     writers.closeFile(
         file,
         file.getBlockIdsList().subList(sealedBlocks.size(), file.getBlockIdsCount()),

@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import io.chainfs.metadata.message.Caller;
 import io.chainfs.metadata.message.ExpireTrashCommand;
-import io.chainfs.metadata.message.Inode;
 import io.chainfs.metadata.message.SnapshotScope;
 import io.chainfs.metadata.message.TrashRecord;
 import io.chainfs.metadata.state.deletion.TrashTable;
@@ -17,7 +16,6 @@ import io.chainfs.protocol.message.ErrorCode;
 import io.chainfs.protocol.message.PurgeTrashResponse;
 import io.chainfs.protocol.message.TrashInfo;
 import io.chainfs.protocol.message.TrashSelection;
-import java.util.List;
 import java.util.Locale;
 
 /**
@@ -79,7 +77,8 @@ public final class TrashCommands {
       for (TrashRecord later :
           tables.trash.listLaterEntries(caller, ancestor, trashId, remainingCount)) {
         if (--remainingCount == 0
-            || containsPath(later.getFileId(), path.names().subList(depth, path.getDepth()))) {
+            || namespace.containsPath(
+                later.getFileId(), path.names().subList(depth, path.getDepth()))) {
           throw new ChainFsException(
               ErrorCode.FILE_NOT_FOUND,
               String.format(
@@ -92,18 +91,6 @@ public final class TrashCommands {
         }
       }
     }
-  }
-
-  private boolean containsPath(long directoryId, List<String> names) {
-    long fileId = directoryId;
-    for (String name : names) {
-      Inode child = namespace.findChild(fileId, name);
-      if (child == null) {
-        return false;
-      }
-      fileId = child.getFileId();
-    }
-    return true;
   }
 
   public PurgeTrashResponse purgeEntries(Caller caller, TrashSelection selection)

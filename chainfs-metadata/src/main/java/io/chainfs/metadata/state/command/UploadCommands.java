@@ -26,6 +26,7 @@ import io.chainfs.protocol.message.PartReference;
 import io.chainfs.protocol.message.UploadInfo;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /**
  * Multipart uploads. A part is written as a staged file for the upload's key, and then linked into
@@ -83,7 +84,7 @@ final class UploadCommands {
             .setBucketId(object.getBucket().getFileId())
             .setElapsedMillis(tables.counters.getElapsedMillis())
             .addAllQuotaDirectoryIds(listAncestorIds(resolved))
-            .setPrivateDepth(findPrivateDepth(object))
+            .addAllPrivateDepths(listPrivateDepths(object))
             .build();
     tables.uploads.addUpload(upload);
     addAccessLimit(upload, request);
@@ -186,12 +187,19 @@ final class UploadCommands {
             .setChildCount(directory.inode().getChildCount() - parts.size())
             .build(),
         SnapshotScope.getDefaultInstance());
-    int parentMode =
-        resolved.getExistingDepth() < upload.getPrivateDepth()
-            ? 0700
-            : Permissions.deriveParentMode(ancestor.inode().getMode(), file.getMode());
+    int parentMode = Permissions.deriveParentMode(ancestor.inode().getMode(), file.getMode());
+    int privateDepth =
+        upload.getPrivateDepthsList().stream()
+            .filter(depth -> depth > resolved.getExistingDepth())
+            .findFirst()
+            .orElse(Integer.MAX_VALUE);
     DirectoryEntry parent =
-        commands.createAncestors(caller, resolved, ancestor, parentMode, timeMillis);
+        commands.createAncestors(
+            caller,
+            resolved,
+            ancestor,
+            depth -> depth < privateDepth ? parentMode : 0700,
+            timeMillis);
     if (upload.hasAccessLimit()) {
       file = AccessLimits.restrictFile(file, upload.getAccessLimit(), caller.getUser());
     }
@@ -259,27 +267,20 @@ final class UploadCommands {
     }
   }
 
-  private int findPrivateDepth(ObjectPath object) {
+  private List<Integer> listPrivateDepths(ObjectPath object) {
     if (!tables.counters.getFeatureLevel().recordsPrivateAncestors()) {
-      return 0;
+      return List.of();
     }
     List<DirectoryEntry> entries = object.resolved().entries();
-    for (int depth = entries.size() - 1; depth > object.bucketDepth(); depth--) {
-      Inode entry = entries.get(depth).inode();
-      Inode parent = entries.get(depth - 1).inode();
-      int recreatedMode =
-          Permissions.deriveParentMode(parent.getMode(), NamespaceCommands.DEFAULT_FILE_MODE);
-      int otherAccess = entry.getMode() & 0007;
-      int grantedMode =
-          entry.getGroup().equals(parent.getGroup())
-              ? entry.getMode()
-              : otherAccess << 3 | otherAccess;
-      // Write access reveals nothing.
-      if (entry.getDirectory() && (recreatedMode & ~grantedMode & 0055) != 0) {
-        return depth;
-      }
-    }
-    return 0;
+    return IntStream.range(object.bucketDepth() + 1, entries.size())
+        .filter(
+            depth ->
+                AccessLimits.isPrivateDirectory(
+                    entries.get(depth).inode(),
+                    entries.get(depth - 1).inode(),
+                    NamespaceCommands.DEFAULT_FILE_MODE))
+        .boxed()
+        .toList();
   }
 
   private static DirectoryEntry checkDestination(Caller caller, ResolvedPath resolved)

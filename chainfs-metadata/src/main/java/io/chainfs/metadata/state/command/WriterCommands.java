@@ -77,6 +77,11 @@ public final class WriterCommands {
     if (tables.counters.getFeatureLevel().recordsLeaseTimeouts()) {
       builder.setLeaseTimeoutMillis(command.getLeaseTimeoutMillis());
     }
+    if (command.hasResume()
+        && !inode.getWriterOrigin().hasResumeDeadlineMillis()
+        && tables.counters.getFeatureLevel().recordsCompletedLengths()) {
+      builder.setCompletedLength(inode.getSealedLength());
+    }
     OpenFile file = (staging == null ? builder : builder.setStaging(staging)).build();
     tables.leases.addFile(file);
     OpenWriterResponse.Builder response =

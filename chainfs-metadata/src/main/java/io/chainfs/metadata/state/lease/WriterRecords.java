@@ -71,7 +71,10 @@ public final class WriterRecords {
   /** Returns the inode after the end of {@code lease}. */
   public Inode.Builder recordClose(Inode file, OpenFile lease, boolean suspend) {
     Inode.Builder closed = file.toBuilder();
-    if (file.hasWriterOrigin() && suspend) {
+    // A delayed copy of a resume must not make a complete file incomplete.
+    boolean complete =
+        lease.hasCompletedLength() && lease.getCompletedLength() == file.getSealedLength();
+    if (file.hasWriterOrigin() && suspend && !complete) {
       closed
           .getWriterOriginBuilder()
           .setResumeDeadlineMillis(counters.getElapsedMillis() + lease.getLeaseTimeoutMillis());

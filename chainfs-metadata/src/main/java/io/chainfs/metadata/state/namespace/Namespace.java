@@ -16,6 +16,7 @@ import io.chainfs.metadata.state.store.RecordStore;
 import io.chainfs.metadata.state.store.Table;
 import io.chainfs.protocol.ChainFsException;
 import io.chainfs.protocol.SnapshotMethods;
+import io.chainfs.protocol.message.ContentVersion;
 import io.chainfs.protocol.message.ErrorCode;
 import io.chainfs.protocol.message.FileInfo;
 import io.chainfs.protocol.message.ObjectAttributes;
@@ -65,9 +66,25 @@ public final class Namespace {
     entryListener = listener;
   }
 
+  /** Returns whether {@code names} lead from a directory, also in the trash, to an entry. */
+  public boolean containsPath(long directoryId, List<String> names) {
+    long fileId = directoryId;
+    for (String name : names) {
+      Inode child = findChild(fileId, name);
+      if (child == null) {
+        return false;
+      }
+      fileId = child.getFileId();
+    }
+    return true;
+  }
+
   public static FileInfo createFileInfo(String path, Inode inode, boolean open, Counters counters) {
-    return FileInfo.newBuilder()
-        .setPath(path)
+    FileInfo.Builder info = FileInfo.newBuilder();
+    if (inode.hasOldestPrefix()) {
+      info.setOldestPrefix(inode.getOldestPrefix());
+    }
+    return info.setPath(path)
         .setFileId(inode.getFileId())
         .setDirectory(inode.getDirectory())
         .setSealedLength(inode.getSealedLength())
@@ -111,8 +128,23 @@ public final class Namespace {
    */
   public static Inode countAppend(Inode file, Counters counters) {
     return counters.getFeatureLevel().dropsStaleHeaders()
-        ? file.toBuilder().setEditCount(file.getEditCount() + 1).build()
+        ? recordPrefix(file, file, counters).toBuilder()
+            .setEditCount(file.getEditCount() + 1)
+            .build()
         : countEdit(file, counters);
+  }
+
+  /** Returns {@code edited}, which the closed file {@code previous} becomes by an edit. */
+  public static Inode recordPrefix(Inode edited, Inode previous, Counters counters) {
+    if (edited.hasOldestPrefix() || !counters.getFeatureLevel().recordsPrefixes()) {
+      return edited;
+    }
+    return edited.toBuilder()
+        .setOldestPrefix(
+            ContentVersion.newBuilder()
+                .setEditCount(previous.getEditCount())
+                .setLength(previous.getSealedLength()))
+        .build();
   }
 
   /** Drops S3's digests, and the user metadata, which may have the old content's digest or time. */

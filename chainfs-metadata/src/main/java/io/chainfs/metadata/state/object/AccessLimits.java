@@ -1,6 +1,7 @@
 package io.chainfs.metadata.state.object;
 
 import io.chainfs.metadata.message.Inode;
+import io.chainfs.metadata.state.namespace.Permissions;
 import io.chainfs.protocol.message.AccessLimit;
 
 /** Keeps a new object from exposing private content. */
@@ -18,6 +19,21 @@ public final class AccessLimits {
         .setMode(file.getMode() & computeMaxMode(limit, file.getGroup()))
         .setOwner(file.getOwner().equals(limit.getOwner()) ? file.getOwner() : user)
         .build();
+  }
+
+  /**
+   * Returns whether {@code entry} is a directory that denies what it would grant if an upload with
+   * {@code fileMode} created it again.
+   */
+  public static boolean isPrivateDirectory(Inode entry, Inode parent, int fileMode) {
+    int recreatedMode = Permissions.deriveParentMode(parent.getMode(), fileMode);
+    int otherAccess = entry.getMode() & 0007;
+    int grantedMode =
+        entry.getGroup().equals(parent.getGroup())
+            ? entry.getMode()
+            : otherAccess << 3 | otherAccess;
+    // Write access reveals nothing.
+    return entry.getDirectory() && (recreatedMode & ~grantedMode & 0055) != 0;
   }
 
   public static AccessLimit intersectLimits(AccessLimit first, AccessLimit second) {

@@ -4,6 +4,7 @@ import static io.chainfs.protocol.message.ErrorCode.FILE_NOT_FOUND;
 import static io.chainfs.protocol.message.ErrorCode.PERMISSION_DENIED;
 import static java.util.Objects.requireNonNull;
 
+import com.google.protobuf.ByteString;
 import io.chainfs.metadata.message.Caller;
 import io.chainfs.metadata.message.Inode;
 import io.chainfs.metadata.message.TrashRecord;
@@ -110,11 +111,30 @@ public final class NamespaceReader {
 
   public ListTrashResponse listTrash(Caller caller, TrashSelection selection)
       throws ChainFsException {
-    TrashTable.Page page = tables.trash.listEntries(caller, selection);
+    TrashTable.Page page =
+        selection.getFindContainer()
+            ? new TrashTable.Page(findContainer(caller, selection.getPath()), ByteString.EMPTY)
+            : tables.trash.listEntries(caller, selection);
     return ListTrashResponse.newBuilder()
         .addAllEntries(page.entries().stream().map(this::createTrashInfo).toList())
         .setNextPageToken(page.nextPageToken())
         .build();
+  }
+
+  /** Searches up to a page of the entries of {@code text} and its ancestors, the deepest first. */
+  private List<TrashRecord> findContainer(Caller caller, String text) throws ChainFsException {
+    List<String> names = FilePath.parse(text).names();
+    int remainingCount = TrashTable.PAGE_SIZE;
+    for (int depth = names.size(); depth > 0 && remainingCount > 0; depth--) {
+      FilePath ancestor = new FilePath(names.subList(0, depth));
+      for (TrashRecord entry : tables.trash.listLaterEntries(caller, ancestor, 0, remainingCount)) {
+        if (tables.namespace.containsPath(entry.getFileId(), names.subList(depth, names.size()))) {
+          return List.of(entry);
+        }
+        remainingCount--;
+      }
+    }
+    return List.of();
   }
 
   /** Lease recovery extends the files that were open at their deletion. */

@@ -283,7 +283,25 @@ public enum FeatureLevel {
     return isAtLeast(LEVEL_6);
   }
 
-  /** A multipart upload stores {@code UploadRecord.private_depth}. */
+  /** An inode stores {@code Inode.oldest_prefix}. */
+  public boolean recordsPrefixes() {
+    return isAtLeast(LEVEL_6);
+  }
+
+  /** A resume sets {@code OpenFile.completed_length}. */
+  public boolean recordsCompletedLengths() {
+    return isAtLeast(LEVEL_6);
+  }
+
+  /** A rename gives {@code LEASE_HELD} only if nothing else refuses it. */
+  public boolean checksReplacedLeaseLast() {
+    return isAtLeast(LEVEL_6);
+  }
+
+  /**
+   * A multipart upload stores {@code UploadRecord.private_depths}, and S3 does not remove a private
+   * directory with a running upload.
+   */
   public boolean recordsPrivateAncestors() {
     return isAtLeast(LEVEL_6);
   }
