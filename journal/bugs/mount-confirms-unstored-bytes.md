@@ -12,6 +12,7 @@
 **Rejected.** Flushing every first write would also notice a fence, but a flush makes the client treat a bulk stream as a log.
 
 **`syncfs` cannot be fixed.** It returns while the mount's process is stopped by `SIGSTOP`, so the kernel waits for no request (Linux 6.18.44; the expected failure `syncfsWaitsForTheMount`).
+Patches for later kernels add the flag `FUSE_HAS_SYNCFS` for privileged mounts. Our Linux 7.3.0 does not offer it in `INIT`, so it could not be tested, and is not used.
 A flush in the `OPENDIR` that `sync -f` happens to send would pass the tester's script and leave the system call wrong, so it was not built. The write-back interval fell from 1 s to 100 ms instead.
 
 **Cost.** A log without `fsync` is flushed up to ten times per second instead of once. One more metadata call precedes the first buffered write after an open, and a `stat` of a file with unflushed bytes.

@@ -3,6 +3,7 @@ package io.chainfs.mount;
 import io.chainfs.client.ChainFsClient;
 import io.chainfs.client.ChainFsInputStream;
 import io.chainfs.client.FileHandle;
+import io.chainfs.client.error.PathNotFoundException;
 import io.chainfs.protocol.ChainFsException;
 import io.chainfs.protocol.Limits;
 import io.chainfs.protocol.message.ErrorCode;
@@ -64,7 +65,17 @@ final class ContentReader {
 
   /** Fails without read permission. */
   void openStream() throws IOException {
-    replaceStream(null);
+    try {
+      replaceStream(null);
+    } catch (PathNotFoundException e) {
+      // The file was removed after its lookup, so the open may still get it.
+      FileHandle signedHandle = node.readerHandle;
+      if (signedHandle == null) {
+        throw e;
+      }
+      handle = signedHandle;
+      replaceStream(null);
+    }
   }
 
   /** Requires {@link #openStream}, and must precede the first read. */

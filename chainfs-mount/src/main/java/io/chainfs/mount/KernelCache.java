@@ -10,6 +10,8 @@ import io.chainfs.mount.fuse.ErrnoException;
 import io.chainfs.mount.fuse.FuseConnection;
 import java.io.IOException;
 import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -93,12 +95,21 @@ final class KernelCache {
     return true;
   }
 
-  /** Makes the kernel forget files while the nodes exceed their share of the heap. Blocks. */
-  void evictFiles() {
-    for (Node node : nodes.listExcessFiles(MAX_NODE_COUNT)) {
-      Node.Location location = requireNonNull(node.location);
-      connection.invalidateEntry(location.parent().id, location.name());
+  /**
+   * Makes the kernel forget nodes while they exceed their share of the heap. Blocks. Directories
+   * are only pruned, because the invalidation of one that is in use would fail {@code getcwd}.
+   */
+  void evictNodes() {
+    List<Long> directoryIds = new ArrayList<>();
+    for (Node node : nodes.listExcessNodes(MAX_NODE_COUNT)) {
+      if (!node.attributes.directory()) {
+        Node.Location location = requireNonNull(node.location);
+        connection.invalidateEntry(location.parent().id, location.name());
+      } else if (node.id != InodeRefresher.DIRECTORY_ID) {
+        directoryIds.add(node.id);
+      }
     }
+    connection.pruneNodes(directoryIds);
   }
 
   /** Returns the attributes for the reply to a lookup, and adds a reference to their node. */

@@ -75,7 +75,7 @@ public final class Mount implements Closeable {
     connection.startWorkers(
         new RequestDispatcher(connection, namespace, files, kernelCache, shutdownGate));
     scheduleTask(leases::writeBack, WRITE_BACK_INTERVAL_MILLIS);
-    scheduleTask(kernelCache::evictFiles, EVICTION_INTERVAL_MILLIS);
+    scheduleTask(kernelCache::evictNodes, EVICTION_INTERVAL_MILLIS);
     scheduleTask(
         new LengthFollower(files, kernelCache, executor)::pollFiles,
         LengthFollower.INTERVAL_MILLIS);

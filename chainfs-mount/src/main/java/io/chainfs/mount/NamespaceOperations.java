@@ -90,6 +90,9 @@ record NamespaceOperations(
           resolver.renameNode(node, source, destination, overwrite);
           return;
         } catch (LeaseHeldException e) {
+          if (permanent) {
+            checkPermanentDeletion(destination, replaced);
+          }
           leases.releaseWriter(lockHolder);
         }
       }

@@ -37,7 +37,7 @@ final class Node {
   /** When a writer of this mount last ended. */
   volatile long closeNanos;
 
-  /** The signed handle of a reader, which also reaches the file in the trash. */
+  /** The signed handle of a reader or a lookup, which also reaches the file in the trash. */
   volatile @Nullable FileHandle readerHandle;
 
   /** The most recent attributes in the cluster, for a file that has lost its path. */

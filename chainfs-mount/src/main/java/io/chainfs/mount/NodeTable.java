@@ -69,16 +69,14 @@ final class NodeTable {
   }
 
   /**
-   * Returns the least recently used files beyond {@code maxNodeCount}, and marks them as used.
-   * Omits open files and directories, because dropping an entry in use would fail {@code getcwd}.
+   * Returns the least recently used nodes beyond {@code maxNodeCount}, and marks them as used.
+   * Omits the root and open files.
    */
-  synchronized List<Node> listExcessFiles(int maxNodeCount) {
+  synchronized List<Node> listExcessNodes(int maxNodeCount) {
     int excessCount = Math.max(0, Math.min(MAX_EVICTION_COUNT, nodesById.size() - maxNodeCount));
     List<Node> oldest = nodesById.values().stream().limit(excessCount).toList();
     oldest.forEach(node -> nodesById.put(node.id, node));
-    return oldest.stream()
-        .filter(node -> !node.attributes.directory() && node.openCount.get() == 0)
-        .toList();
+    return oldest.stream().filter(node -> node.id != ROOT_ID && node.openCount.get() == 0).toList();
   }
 
   synchronized void addReference(Node node) {

@@ -3,6 +3,7 @@ package io.chainfs.mount;
 import io.chainfs.client.ChainFsClient;
 import io.chainfs.client.ChainFsOutputStream;
 import io.chainfs.client.error.PathExistsException;
+import io.chainfs.client.error.PathNotFoundException;
 import io.chainfs.mount.fuse.Attributes;
 import io.chainfs.mount.fuse.Errno;
 import io.chainfs.mount.fuse.ErrnoException;
@@ -48,11 +49,17 @@ final class OpenFiles {
   }
 
   OpenFile openFile(Node node, int flags) throws IOException {
-    ContentReader reader = new ContentReader(client, node, nodes.getPath(node));
+    String path = nodes.getPath(node);
+    ContentReader reader = new ContentReader(client, node, path);
     boolean truncate = (flags & O_TRUNC) != 0;
     // A refused open must not truncate, and only a stream from before a deletion reaches the trash.
     if ((flags & O_ACCMODE) != O_WRONLY) {
-      reader.openStream();
+      try {
+        reader.openStream();
+      } catch (PathNotFoundException e) {
+        resolver.recordReplacement(path);
+        throw e;
+      }
     }
     try {
       if ((flags & O_ACCMODE) != O_RDONLY) {

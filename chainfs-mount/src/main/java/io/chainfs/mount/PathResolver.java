@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.chainfs.client.ChainFsClient;
 import io.chainfs.client.ChainFsInputStream;
+import io.chainfs.client.ChainFsObjects;
 import io.chainfs.client.FileHandle;
 import io.chainfs.client.FileStatus;
 import io.chainfs.client.LengthMode;
@@ -20,6 +21,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
@@ -54,6 +56,8 @@ final class PathResolver {
    */
   record Entry(Attributes attributes, Node.@Nullable Location formerLocation) {}
 
+  private record OpenedFile(FileStatus status, FileHandle handle) {}
+
   private interface Attempt<T> {
     T run(List<String> paths) throws IOException;
   }
@@ -61,9 +65,12 @@ final class PathResolver {
   /** How long attributes wait for a close, which needs three storage nodes. */
   private static final long CLOSE_TIMEOUT_SECONDS = 1;
 
+  private static final int MAX_REPLACED_PATH_COUNT = 4096;
+
   private final ChainFsClient client;
   private final NodeTable nodes;
   private final Map<Node, CompletableFuture<Void>> pendingRenames = new ConcurrentHashMap<>();
+  private final Set<String> replacedPaths = ConcurrentHashMap.newKeySet();
 
   PathResolver(ChainFsClient client, NodeTable nodes) {
     this.client = client;
@@ -114,7 +121,9 @@ final class PathResolver {
     while (true) {
       long startNanos = System.nanoTime();
       String parentPath = nodes.getPath(parent);
-      FileStatus status = findStatus(NodeTable.joinPath(parentPath, name), LengthMode.FLUSHED);
+      String path = NodeTable.joinPath(parentPath, name);
+      OpenedFile opened = replacedPaths.contains(path) ? findOpenedFile(path) : null;
+      FileStatus status = opened != null ? opened.status() : findStatus(path, LengthMode.FLUSHED);
       Node known = status == null ? null : nodes.findNode(status.fileId());
       // An entry that is where it was needs no confirmation of its parent.
       if (parent.id == NodeTable.ROOT_ID
@@ -126,6 +135,9 @@ final class PathResolver {
         Attributes stored = convertStatus(client.resolveLength(status));
         Node.Location previous = known == null ? null : known.location;
         Node node = nodes.registerEntry(location, stored, startNanos);
+        if (opened != null) {
+          node.readerHandle = opened.handle();
+        }
         boolean moved =
             status.directory()
                 && previous != null
@@ -136,6 +148,29 @@ final class PathResolver {
             writer == null ? stored : writer.addLocalChanges(stored, status.open()),
             moved ? previous : null);
       }
+    }
+  }
+
+  /**
+   * Records that the file of {@code path} was removed between its lookup and its open. The kernel
+   * repeats both only once, so later lookups of that path get a handle that reaches the trash.
+   */
+  void recordReplacement(String path) {
+    if (replacedPaths.size() >= MAX_REPLACED_PATH_COUNT) {
+      replacedPaths.clear();
+    }
+    replacedPaths.add(path);
+  }
+
+  /** Returns null unless {@code path} has a readable file. */
+  private @Nullable OpenedFile findOpenedFile(String path) throws IOException {
+    try (ChainFsInputStream input = client.open(path)) {
+      return new OpenedFile(ChainFsObjects.getStatus(input), input.getHandle().withTrashAccess());
+    } catch (ChainFsException e) {
+      return switch (e.getCode()) {
+        case FILE_NOT_FOUND, NOT_A_DIRECTORY, IS_A_DIRECTORY, PERMISSION_DENIED -> null;
+        default -> throw e;
+      };
     }
   }
 

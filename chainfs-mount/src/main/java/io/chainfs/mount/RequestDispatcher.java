@@ -110,7 +110,7 @@ final class RequestDispatcher implements FuseConnection.Handler {
           nodes.removeReferences(body.getLong(8 + 16 * index), body.getLong(16 + 16 * index));
         }
       }
-      case INIT -> connection.sendReply(request, Replies.encodeInit(body));
+      case INIT -> connection.answerInit(request);
       case LINK, SYMLINK, MKNOD -> connection.sendError(request, Errno.EPERM);
       case IOCTL -> connection.sendError(request, Errno.ENOTTY);
       // The kernel then uses a default, or fails such calls itself. This includes interrupts.

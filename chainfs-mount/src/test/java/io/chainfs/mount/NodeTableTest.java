@@ -22,15 +22,15 @@ class NodeTableTest {
   }
 
   @Test
-  void evictionOmitsOpenFilesAndDirectories() throws IOException {
+  void evictionOmitsOpenFilesAndTheRoot() throws IOException {
     Node oldest = registerEntry(2, false);
-    registerEntry(3, true);
+    Node directory = registerEntry(3, true);
     registerEntry(4, false).openCount.incrementAndGet();
     Node newest = registerEntry(5, false);
 
-    assertThat(nodes.listExcessFiles(5)).isEmpty();
-    assertThat(nodes.listExcessFiles(4)).containsExactly(oldest);
-    assertThat(nodes.listExcessFiles(0)).containsExactly(newest, oldest);
+    assertThat(nodes.listExcessNodes(5)).isEmpty();
+    assertThat(nodes.listExcessNodes(4)).containsExactly(oldest);
+    assertThat(nodes.listExcessNodes(0)).containsExactly(directory, newest, oldest);
   }
 
   @Test

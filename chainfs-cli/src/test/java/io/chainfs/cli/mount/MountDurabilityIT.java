@@ -24,6 +24,8 @@ import java.io.InputStream;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.FutureTask;
@@ -136,6 +138,59 @@ class MountDurabilityIT {
 
     client.getTrash().restore(root + "/logs/log");
     assertThat(readFile("logs/log") + readFile("idle")).isEqualTo("abc");
+  }
+
+  @Test
+  void renameBeyondAQuotaKeepsTheLeaseOfItsDestination() throws IOException {
+    client.createDirectories(root + "/limited");
+    client.setQuota(root + "/limited", new Quota(100L, null));
+    String script =
+        """
+        head -c 101 /dev/zero >large; printf new >small
+        python3 - <<'END'
+        import errno, os
+        idle = os.open("limited/idle", os.O_CREAT | os.O_WRONLY | os.O_SYNC)
+        try:
+            os.rename("large", "limited/idle")
+        except OSError as error:
+            print(errno.errorcode[error.errno])
+        os.write(idle, b"a")
+        os.close(idle)
+        END
+        """;
+    assertThat(runScript(script)).isEqualTo("EDQUOT\n");
+
+    // The lock's lease reserves the whole quota until the rename ends it.
+    runScript(
+        "exec 3<>limited/lock; python3 -c 'import os; os.rename(\"small\", \"limited/lock\")'");
+    assertThat(readFile("limited/idle") + readFile("limited/lock")).isEqualTo("anew");
+  }
+
+  @Test
+  void openForReadingSucceedsBesideReplacements() throws Exception {
+    Path file = Files.writeString(directory.resolve("file"), "text");
+    List<FutureTask<Void>> replacements = new ArrayList<>();
+    for (int index = 0; index < 4; index++) {
+      String sourcePrefix = root + "/" + index + "-";
+      for (int round = 0; round < 25; round++) {
+        client.create(sourcePrefix + round).close();
+      }
+      replacements.add(
+          new FutureTask<>(
+              () -> {
+                for (int round = 0; round < 25; round++) {
+                  client.getTrash().rename(sourcePrefix + round, root + "/file");
+                }
+                return null;
+              }));
+    }
+    replacements.forEach(task -> new Thread(task).start());
+    while (!replacements.stream().allMatch(FutureTask::isDone)) {
+      assertThat(Files.readString(file)).isIn("text", "");
+    }
+    for (FutureTask<Void> task : replacements) {
+      task.get();
+    }
   }
 
   @Test

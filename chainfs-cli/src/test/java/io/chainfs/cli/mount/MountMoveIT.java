@@ -12,6 +12,7 @@ import io.chainfs.client.ChainFsOutputStream;
 import io.chainfs.testing.ExpectedFailure;
 import java.io.IOException;
 import java.io.InputStream;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -160,6 +161,38 @@ class MountMoveIT {
 
     assertThat(outcomes).isEqualTo("ok ok EBUSY EBUSY EBUSY ok EBUSY");
     log.close();
+  }
+
+  @Test
+  void refusedReplacementKeepsTheLeaseOfItsDestination() throws IOException {
+    client.createDirectories("/refused");
+
+    String outcomes =
+        runPython(
+            """
+            os.chdir("refused")
+            os.system("printf x | tee new grown >/dev/null; cat grown >/dev/null; printf y >>grown")
+            idle = os.open("grown", os.O_WRONLY)
+            run_call(os.rename, "new", "grown")
+            run_call(os.pwrite, idle, b"z", 2)
+            """);
+
+    assertThat(outcomes).isEqualTo("EBUSY ok");
+  }
+
+  /** The kernel looks the source up while it holds the lock that it needs to move its entry. */
+  @Test
+  @ExpectedFailure("the rename of a moved open directory")
+  void remotelyMovedOpenDirectoryCanBeRenamed() throws IOException {
+    client.createDirectories("/busy/incoming/job");
+    client.createDirectories("/busy/done");
+    try (var unused = Files.newDirectoryStream(mount.getDirectory().resolve("busy/incoming/job"))) {
+      client.rename("/busy/incoming/job", "/busy/done/job");
+
+      assertThat(runPython("run_call(os.rename, 'busy/done/job', 'busy/archive')"))
+          .as("the rename of a moved open directory")
+          .isEqualTo("ok");
+    }
   }
 
   @Test

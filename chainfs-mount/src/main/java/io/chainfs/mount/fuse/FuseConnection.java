@@ -8,6 +8,7 @@ import com.sun.jna.Pointer;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
@@ -40,6 +41,10 @@ public final class FuseConnection {
   private static final int FUSE_NOTIFY_INVAL_INODE = 2;
   private static final int FUSE_NOTIFY_INVAL_ENTRY = 3;
   private static final int FUSE_NOTIFY_STORE = 4;
+  private static final int FUSE_NOTIFY_PRUNE = 9;
+
+  /** The protocol of Linux 6.18, which has {@code FUSE_NOTIFY_PRUNE}. */
+  private static final int PRUNE_MINOR_VERSION = 45;
 
   /** The size of {@code fuse_out_header} and {@code fuse_notify_store_out}. */
   private static final int STORE_HEADER_SIZE = REPLY_HEADER_SIZE + 24;
@@ -61,6 +66,8 @@ public final class FuseConnection {
             thread.setDaemon(true);
             return thread;
           });
+
+  private volatile int kernelMinorVersion;
 
   /** Mounts. Calls block until {@link #startWorkers}. */
   public FuseConnection(MountPoint mountPoint, boolean readOnly, boolean allowOther)
@@ -100,6 +107,11 @@ public final class FuseConnection {
   /** Sends {@code reply} up to its position. */
   public void sendReply(Request request, ByteBuffer reply) {
     sendReply(request, 0, reply);
+  }
+
+  public void answerInit(Request request) {
+    kernelMinorVersion = request.body().getInt(4);
+    sendReply(request, Replies.encodeInit(request.body()));
   }
 
   public void sendError(Request request, Errno errno) {
@@ -146,6 +158,17 @@ public final class FuseConnection {
     ByteBuffer message = allocateReply(16 + encodedName.length + 1);
     message.putLong(parentId).putInt(encodedName.length).putInt(0).put(encodedName).put((byte) 0);
     sendNotification(FUSE_NOTIFY_INVAL_ENTRY, parentId, message);
+  }
+
+  /** Makes the kernel forget those nodes that are not in use. Has no effect before Linux 6.18. */
+  public void pruneNodes(List<Long> nodeIds) {
+    if (nodeIds.isEmpty() || kernelMinorVersion < PRUNE_MINOR_VERSION) {
+      return;
+    }
+    ByteBuffer message = allocateReply(16 + Long.BYTES * nodeIds.size());
+    message.putInt(nodeIds.size()).putInt(0).putLong(0);
+    nodeIds.forEach(message::putLong);
+    sendNotification(FUSE_NOTIFY_PRUNE, nodeIds.get(0), message);
   }
 
   @SuppressWarnings("ByteBufferBackingArray") // Every message comes from allocateReply.
