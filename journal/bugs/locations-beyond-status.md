@@ -47,3 +47,12 @@ The first cannot predict the flushes between them. The second is the same reques
 ## Cost
 
 One more metadata or gateway call per source file, and one more sort of every DistCp listing; not timed. By default, one map task copies nearly all open files.
+
+## Two more cases with `webhdfs://`
+
+A model tester found both; each left only chunk files.
+
+| Trigger | Cause | Fix | Test in `GrowingSourceIT`, which failed before |
+|---|---|---|---|
+| The log's gateway restarts during the listing | A suspended file has no open block, so it counted as closed. | `GETQUOTAUSAGE` of an open file without a reservation adds one block, as HDFS does. That costs a status call. | `suspendedLogConsumesMoreSpaceThanItsLengthAtTheGateway` |
+| `-blocksperchunk` of a growing log | The gateway returns whole blocks, as HDFS does, and the last one had grown since the status. | The listing cuts the last chunk at the listed length. | `distCpJoinsTheChunksOfAFileThatGrowsDuringItsListing` |

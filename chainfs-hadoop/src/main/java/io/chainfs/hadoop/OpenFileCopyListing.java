@@ -90,6 +90,13 @@ public final class OpenFileCopyListing extends CopyListing {
       CopyListingFileStatus status = new CopyListingFileStatus();
       while (reader.next(relativePath, status)) {
         FileSystem source = sources.get(getRootUri(status.getPath()));
+        if (source != null && !status.isDirectory() && status.getChunkOffset() > 0) {
+          // A gateway's last block may have grown since the status, and DistCp joins the chunks
+          // only
+          // if the last one ends at the listed length.
+          status.setChunkLength(
+              Math.min(status.getChunkLength(), status.getLen() - status.getChunkOffset()));
+        }
         if (source == null
             || status.isDirectory()
             || status.isSplit()
@@ -129,7 +136,7 @@ public final class OpenFileCopyListing extends CopyListing {
     }
     try {
       if (!(source instanceof ViewFileSystem)) {
-        // Hadoop's client drops the gateway's field "open", but an open block reserves space.
+        // Hadoop's client drops the gateway's field "open", but an open file reserves space.
         return source.getQuotaUsage(path).getSpaceConsumed()
             != status.getReplication() * status.getLen();
       }

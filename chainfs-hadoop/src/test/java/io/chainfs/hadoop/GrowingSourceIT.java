@@ -2,19 +2,25 @@ package io.chainfs.hadoop;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.chainfs.client.ChainFsClient;
+import io.chainfs.client.ChainFsOutputStream;
 import io.chainfs.config.Settings;
 import io.chainfs.gateway.GatewayServer;
 import io.chainfs.transport.netty.PortReservations;
 import java.io.File;
 import java.io.IOException;
+import java.net.URI;
 import java.nio.file.Files;
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
 import java.util.stream.Stream;
 import org.apache.hadoop.conf.Configuration;
+import org.apache.hadoop.fs.BlockLocation;
 import org.apache.hadoop.fs.FSDataOutputStream;
 import org.apache.hadoop.fs.FileSystem;
 import org.apache.hadoop.fs.Path;
+import org.apache.hadoop.hdfs.web.WebHdfsFileSystem;
 import org.apache.hadoop.mapreduce.Job;
 import org.apache.hadoop.tools.DistCp;
 import org.apache.hadoop.tools.GlobbedCopyListing;
@@ -51,6 +57,51 @@ class GrowingSourceIT {
         .isEqualTo(EXPECTED_COPIES);
   }
 
+  /** Reports the last block as a gateway does after a flush that follows the file's status. */
+  public static final class GrownBlockFileSystem extends WebHdfsFileSystem {
+    @Override
+    public BlockLocation[] getFileBlockLocations(Path path, long offset, long length)
+        throws IOException {
+      BlockLocation[] locations = super.getFileBlockLocations(path, offset, length);
+      BlockLocation last = locations[locations.length - 1];
+      last.setLength(last.getLength() + 1);
+      return locations;
+    }
+  }
+
+  @Test
+  void distCpJoinsTheChunksOfAFileThatGrowsDuringItsListing(@TempDir File directory)
+      throws Exception {
+    Configuration configuration = SharedCluster.createConfiguration();
+    configuration.set("fs.webhdfs.impl", GrownBlockFileSystem.class.getName());
+    configuration.setBoolean("fs.webhdfs.impl.disable.cache", true);
+
+    assertThat(copyGrowingLogFromGateway(directory, "-blocksperchunk 1", configuration))
+        .isEqualTo(EXPECTED_COPIES);
+  }
+
+  /** {@link OpenFileCopyListing} recognizes an open file by this difference. */
+  @Test
+  void suspendedLogConsumesMoreSpaceThanItsLengthAtTheGateway() throws Exception {
+    String clusterUri = SharedCluster.CLUSTER.getUri().toString();
+    try (PortReservations ports = new PortReservations()) {
+      String address = "127.0.0.1:" + ports.reserveNonEphemeralPorts(1);
+      try (GatewayServer unused = GatewayServer.start(clusterUri, address, Settings.of(Map.of()));
+          ChainFsClient client = ChainFsClient.connect(clusterUri, Map.of());
+          FileSystem source =
+              FileSystem.newInstance(URI.create("webhdfs://" + address), new Configuration())) {
+        ChainFsOutputStream log = client.openResumable("/growing/suspended", UUID.randomUUID());
+        log.write(1);
+        log.suspendAsync().join();
+        Path path = new Path("/growing/suspended");
+
+        assertThat(source.getQuotaUsage(path).getSpaceConsumed()).isGreaterThan(3);
+        client.recoverLease("/growing/suspended");
+        assertThat(source.getQuotaUsage(path).getSpaceConsumed()).isEqualTo(3);
+      }
+    }
+  }
+
   /** DistCp uses its own listing class if the connector is not on its class path. */
   @Test
   void ownListingOfDistCpMisnamesACopyFromTheGatewayAsFromALocalDisk(@TempDir File directory)
@@ -75,6 +126,11 @@ class GrowingSourceIT {
 
   private static List<String> copyGrowingLogFromGateway(File directory, Configuration configuration)
       throws Exception {
+    return copyGrowingLogFromGateway(directory, "-update -skipcrccheck", configuration);
+  }
+
+  private static List<String> copyGrowingLogFromGateway(
+      File directory, String options, Configuration configuration) throws Exception {
     try (PortReservations ports = new PortReservations()) {
       String address = "127.0.0.1:" + ports.reserveNonEphemeralPorts(1);
       try (GatewayServer unused =
@@ -83,8 +139,7 @@ class GrowingSourceIT {
         return copyGrowingLog(
             directory,
             getClusterRoot(directory, configuration),
-            "-update -skipcrccheck webhdfs://%s/growing/%s/logs"
-                .formatted(address, directory.getName()),
+            "%s webhdfs://%s/growing/%s/logs".formatted(options, address, directory.getName()),
             configuration);
       }
     }

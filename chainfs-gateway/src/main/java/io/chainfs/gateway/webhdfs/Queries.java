@@ -82,7 +82,7 @@ record Queries(Exchange exchange, ChainFsClient client, String path) {
   void sendUsage(String fieldName, LengthMode lengthMode) throws IOException {
     DirectoryUsage usage = client.getUsage(path, lengthMode);
     long consumedBytes =
-        lengthMode == LengthMode.FLUSHED ? usage.length() : usage.getChargedBytes();
+        lengthMode == LengthMode.FLUSHED ? usage.length() : countChargedBytes(usage);
     exchange.sendJson(
         fieldName,
         createObject()
@@ -94,6 +94,18 @@ record Queries(Exchange exchange, ChainFsClient client, String path) {
             .put("spaceConsumed", Quota.convertToSpace(consumedBytes))
             .put("quota", usage.quota().getHdfsNameQuota())
             .put("spaceQuota", usage.quota().getHdfsSpaceQuota()));
+  }
+
+  /**
+   * As in HDFS, an open file counts more than its length, even if it is suspended and so reserves
+   * nothing. Hadoop's client has no other way to tell that it may grow.
+   */
+  private long countChargedBytes(DirectoryUsage usage) throws IOException {
+    if (usage.directoryCount() > 0 || usage.reservedBytes() > 0) {
+      return usage.getChargedBytes();
+    }
+    FileStatus file = client.getStatus(path, LengthMode.SEALED);
+    return file.length() + (file.open() ? file.blockSize() : 0);
   }
 
   void sendChecksum() throws IOException {
