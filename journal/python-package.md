@@ -12,7 +12,7 @@ Only the chosen options were built.
 | Question | Chosen | Rejected |
 |---|---|---|
 | Writing the logic once | Coroutines on `websockets`. The blocking form runs them on one background thread. | A state machine with two drivers: the blocking driver needs a thread anyway, because an idle writer must answer pings and resume before its lease expires. |
-| The cost of that thread | `write` and `flush` touch only a locked buffer and a queue of futures, so a flush has one handoff each way. Iterators decode on the caller's thread, from a queue. | Running each call on the loop: two round trips for each flush, and an interrupted `write` could append later. |
+| The cost of that thread | `write` and `flush` touch only a buffer and a queue of futures, so a flush has one handoff each way. Iterators decode on the caller's thread, from a queue. | Running each call on the loop: two round trips for each flush, and an interrupted `write` could append later. |
 | When bytes are sent | At once. The sender takes whatever has accumulated. | At `flush`: it needs a threshold, and saves no handoff. |
 | Detecting a frozen gateway | Our own ping after silence, with unlimited transport buffering; the writer's buffer is the bound. | The library's keepalive. Its ping first waits for the send buffer, which a frozen peer never drains. |
 | A gateway that is cut off from the cluster | A timeout for acks, because it still answers pings | Waiting for its `client.write.timeout`, which can outlast the lease |

@@ -17,3 +17,14 @@ A model tester broke the first fixes. A handler still deadlocked on a future of 
 In an outage of the whole group, writers left a working stream for a gateway that had not noticed it yet, so they now wait 3 s before they look.
 
 Rejected: a limit on concurrent attempts multiplies the time to leave a frozen gateway. A `RuntimeError` in the signal handler would make an ordinary shutdown fail at random.
+
+## A handler that joined a writing thread
+
+A model's review suspected it, and `test_signal_handler_may_join_a_writing_thread_at_any_line` hung. Only the package's own waits lent the interrupted write's lock, and `join` is none of them.
+Taking the lock after a timeout is unsafe, because its holder may continue at any time. So `write`, `flush` and `length` now hold no lock:
+
+- An append is one operation of a `bytearray`. A close exports that buffer, which makes a late append fail atomically.
+- `length` repeats its reads while the loop drops acknowledged bytes.
+- Only the loop removes flushes from their queue.
+
+The cost is one copy of the unacknowledged bytes at each close.

@@ -211,6 +211,14 @@ def test_gateway_limits_the_positions(cluster, path, count, expected):
         assert expected in socket.recv(TIMEOUT)
 
 
+def test_gateway_accepts_a_further_position_for_each_file_of_the_tree(cluster, path):
+    cluster.run("put", "-", f"{path}/log", input_bytes=b"data")
+    with connect_directory(cluster, path) as socket:
+        for index in range(100_002):
+            socket.send(f"{(1 << 40) + index} 0 0")
+        assert "accepts 100001 positions" in socket.recv(TIMEOUT)
+
+
 def test_refuses_an_absent_directory(cluster, path):
     with pytest.raises(FileNotFoundError):
         chainfs.follow_directory(cluster.urls, path)

@@ -405,6 +405,35 @@ for index in itertools.count(1):
     assert content == b"".join(b"%d," % index for index in range(1, count + 1))
 
 
+def test_signal_handler_may_join_a_writing_thread_at_any_line(cluster, path):
+    program = """
+import itertools, sys, threading, chainfs
+writer = chainfs.LogWriter(*sys.argv[1:])
+def write_record():
+    writer.write(b"thread,")
+    assert writer.flush() == writer.length
+for index in itertools.count(1):
+    line_numbers = itertools.count(1)
+    def interrupt(frame, event, argument):
+        if event == "line" and next(line_numbers) == index:
+            thread = threading.Thread(target=write_record)
+            thread.start()
+            thread.join()
+        return interrupt if frame.f_code.co_name in ("try_append", "add_flush", "length") else None
+    length = writer.length
+    sys.settrace(interrupt)
+    writer.write(b"main,")
+    durable_length = writer.flush()
+    sys.settrace(None)
+    assert durable_length >= length + len(b"main,")
+    if next(line_numbers) <= index:
+        break
+"""
+    run_program(program, cluster.urls[0], path)
+    content = cluster.read_file(path)
+    assert content.count(b"main,") > content.count(b"thread,") > 10
+
+
 def test_reports_a_refusal_at_once(cluster, path):
     cluster.run("mkdir", path)
     with pytest.raises(chainfs.ChainFsError) as refusal:

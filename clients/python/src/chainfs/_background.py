@@ -6,7 +6,7 @@ import threading
 from collections.abc import Coroutine
 from typing import Any, TypeVar
 
-from ._buffer_lock import SignalSafeFuture
+from ._futures import SignalSafeFuture
 from ._resolver import ResolvingEventLoop
 
 Result = TypeVar("Result")

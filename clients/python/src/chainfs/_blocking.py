@@ -9,7 +9,6 @@ from contextlib import ExitStack
 from typing import Self, Unpack
 
 from ._background import BackgroundLoop
-from ._buffer_lock import SignalSafeFuture
 from ._followers import (
     Chunk,
     DirectoryFollower,
@@ -20,6 +19,7 @@ from ._followers import (
     Gap,
     Watch,
 )
+from ._futures import SignalSafeFuture
 from ._gateways import ConnectionOptions, Gateways
 from ._log_file import Bytes
 from ._streams import StreamBase, compute_deadline

@@ -2,12 +2,12 @@
 
 import asyncio
 import concurrent.futures
+import threading
 import time
 import uuid
 from collections import deque
 from typing import Any, cast
 
-from ._buffer_lock import get_buffer_lock
 from ._gateways import Connection, Gateways, Query, is_temporary
 from .errors import ChainFsError, LeaseHeldError, LeaseLostError, PathNotFoundError, create_error
 
@@ -19,10 +19,32 @@ _MAX_MESSAGE_BYTES = 1 << 20
 _READINESS_SKEW_SECONDS = 3
 
 
+class _Appender:
+    """Appends to a buffer until `seal`. The buffer's own check makes that atomic without a lock."""
+
+    def __init__(self, buffer: bytearray) -> None:
+        self._buffer = buffer
+        self._export: memoryview | None = None
+
+    def try_extend(self, data: Bytes) -> bool:
+        view = memoryview(data)
+        try:
+            self._buffer += view
+        except BufferError:
+            return False
+        return True
+
+    def seal(self) -> bytearray:
+        """Returns a copy of the buffer, which cannot be resized while it is exported."""
+        self._export = memoryview(self._buffer)
+        return bytearray(self._buffer)
+
+
 class LogFile:
     """Keeps each byte until its ack, and sends it again after a resume.
 
-    `try_append` and `add_flush` are thread-safe. The other methods run on the event loop.
+    `length`, `try_append` and `add_flush` are thread-safe. They hold no lock, because a signal
+    handler can interrupt them and wait for any other thread. The rest runs on the event loop.
     """
 
     def __init__(self, gateways: Gateways, path: str, take_over: bool, buffer_size: int) -> None:
@@ -32,10 +54,13 @@ class LogFile:
         self._take_over = take_over
         self._buffer_size = buffer_size
         self._loop = asyncio.get_running_loop()
-        # Guards durable_length and the next six fields.
-        self._lock = get_buffer_lock()
-        self._dropped_byte_count = 0
+        self._loop_thread_id = threading.get_ident()
         self._buffer = bytearray()
+        self._appender: _Appender | None = _Appender(self._buffer)
+        # Differs from durable_length while the loop moves the start of the buffer.
+        self._next_durable_length = 0
+        # Set once the file accepts no further bytes.
+        self._final_length: int | None = None
         self._flushes: deque[tuple[int, FlushFuture]] = deque()
         self._sender_notified = False
         self._closing = False
@@ -49,8 +74,17 @@ class LogFile:
 
     @property
     def length(self) -> int:
-        with self._lock:
-            return self.durable_length + len(self._buffer) + self._dropped_byte_count
+        while True:
+            start_offset = self.durable_length
+            length = start_offset + len(self._buffer)
+            if self._final_length is not None:
+                return self._final_length
+            if (
+                self._next_durable_length == start_offset
+                or threading.get_ident() == self._loop_thread_id
+            ):
+                return length
+            time.sleep(0)
 
     async def wait_until_open(self) -> None:
         try:
@@ -62,36 +96,28 @@ class LogFile:
 
     def try_append(self, data: Bytes) -> bool:
         """Appends all of `data`, unless the buffer is full or the file is closing."""
-        with self._lock:
-            self._raise_failure()
-            if self._closing or len(self._buffer) >= self._buffer_size:
-                return False
-            self._buffer += memoryview(data)
-            # A signal handler may have waited for a close or a failure since the check.
-            if self._task.done() and self._buffer:
-                self._buffer.clear()
-                return False
-            notify_sender = not self._sender_notified
+        self._raise_failure()
+        appender = self._appender
+        if appender is None or len(self._buffer) >= self._buffer_size:
+            return False
+        if not appender.try_extend(data):
+            return False
+        if not self._sender_notified:
             self._sender_notified = True
-        if notify_sender:
             self._loop.call_soon_threadsafe(self._sendable.set)
         return True
 
     def add_flush(self, future: FlushFuture) -> None:
         """Completes `future` with `durable_length` once that covers the current `length`."""
-        with self._lock:
-            self._raise_failure()
-            # In this order, because the event loop may run during a signal handler's wait.
-            length = self.length
-            self._flushes.append((length, future))
-            if length > self.durable_length and self._error is None:
-                return
-            try:
-                self._flushes.remove((length, future))
-            except ValueError:
-                return
         self._raise_failure()
-        future.set_result(self.durable_length)
+        length = self.length
+        if length <= self.durable_length:
+            future.set_result(self.durable_length)
+            return
+        self._flushes.append((length, future))
+        # The last ack or the failure may have preceded the previous line.
+        if length <= self.durable_length or self._error is not None:
+            self._loop.call_soon_threadsafe(self._complete_flushes)
 
     async def wait_for_space(self) -> None:
         while True:
@@ -107,14 +133,20 @@ class LogFile:
             raise ValueError(f"the writer of {self.path} is closed")
 
     def start_close(self) -> None:
-        with self._lock:
-            self._closing = True
+        self._closing = True
+        self._seal_buffer()
         self._sendable.set()
 
     async def close(self) -> None:
         self.start_close()
         await asyncio.shield(self._task)
         self._raise_failure()
+
+    def _seal_buffer(self) -> None:
+        if self._appender is not None:
+            self._buffer = self._appender.seal()
+            self._final_length = self.durable_length + len(self._buffer)
+            self._appender = None
 
     def _raise_failure(self) -> None:
         if self._error is not None:
@@ -138,16 +170,12 @@ class LogFile:
             raise
 
     def _fail(self, error: ChainFsError) -> None:
-        with self._lock:
-            self._error = error
-            self._dropped_byte_count = len(self._buffer)
-            self._buffer.clear()
-            flushes, self._flushes = self._flushes, deque()
+        self._error = error
+        self._seal_buffer()
+        self._buffer.clear()
         self._opened.set()
         self._progressed.set()
-        for _, future in flushes:
-            if not future.done():
-                future.set_exception(error)
+        self._complete_flushes()
 
     async def _write_until_closed(self) -> None:
         # A gateway may have opened the file for these writer IDs before it failed.
@@ -208,7 +236,7 @@ class LogFile:
     def _start_file(self, writer_id: str | int, fields: dict[str, Any], length: int) -> None:
         # With the file ID, a resume finds a renamed file. A gateway of 0.4.0 sends none.
         self._identity = {"writer": writer_id, "fileid": fields.get("file_id", "")}
-        self.durable_length = length
+        self.durable_length = self._next_durable_length = length
         self._opened.set()
 
     async def _adopt_attempt(self, writer_id: str) -> None:
@@ -256,15 +284,13 @@ class LogFile:
         sent_length = self.durable_length
         while True:
             self._sendable.clear()
-            with self._lock:
-                self._sender_notified = False
-                start_index = sent_length - self.durable_length
-                message = self._buffer[start_index : start_index + _MAX_MESSAGE_BYTES]
-                closing = self._closing
+            self._sender_notified = False
+            start_index = sent_length - self.durable_length
+            message = self._buffer[start_index : start_index + _MAX_MESSAGE_BYTES]
             if message:
                 sent_length += len(message)
                 await connection.send(message)
-            elif closing:
+            elif self._closing:
                 await connection.send("close")
                 return
             else:
@@ -296,17 +322,22 @@ class LogFile:
     def _acknowledge(self, durable_length: int) -> None:
         if durable_length <= self.durable_length:
             return
-        completed = []
-        with self._lock:
-            del self._buffer[: durable_length - self.durable_length]
-            self.durable_length = durable_length
-            while self._flushes and self._flushes[0][0] <= durable_length:
-                completed.append(self._flushes.popleft()[1])
+        self._next_durable_length = durable_length
+        del self._buffer[: durable_length - self.durable_length]
+        self.durable_length = durable_length
         self._gateways.record_progress()
         self._progressed.set()
-        for future in completed:
-            if not future.done():
-                future.set_result(durable_length)
+        self._complete_flushes()
+
+    def _complete_flushes(self) -> None:
+        while self._flushes and (self._flushes[0][0] <= self.durable_length or self._error):
+            length, future = self._flushes.popleft()
+            if future.done():
+                continue
+            if self._error is not None and length > self.durable_length:
+                future.set_exception(self._error)
+            else:
+                future.set_result(self.durable_length)
 
 
 async def _receive_start(connection: Connection) -> dict[str, Any]:

@@ -9,6 +9,7 @@ import io.chainfs.client.DirectoryFollower;
 import io.chainfs.client.DirectoryPosition;
 import io.chainfs.client.LogPosition;
 import io.chainfs.client.LogUpdate;
+import io.chainfs.client.error.PermissionDeniedException;
 import io.chainfs.gateway.support.Admission;
 import io.chainfs.gateway.support.Exchange;
 import io.chainfs.gateway.support.MonitoredEndPoint;
@@ -30,7 +31,7 @@ import java.util.regex.Pattern;
 
 /** Sends the bytes of every file of a tree, from the positions that the peer has sent first. */
 public final class DirectorySocket extends StreamSocket {
-  private static final int MAX_POSITION_COUNT = 100_000;
+  private static final int BASE_POSITION_COUNT = 100_000;
   private static final Duration START_TIMEOUT = Duration.ofMinutes(1);
   private static final Duration POLL_TIMEOUT = Duration.ofMinutes(1);
   private static final Pattern POSITION = Pattern.compile("([1-9]\\d*) (\\d+) (-1|\\d+)( closed)?");
@@ -44,6 +45,8 @@ public final class DirectorySocket extends StreamSocket {
   private final String cursor;
   private final Map<Long, LogPosition> positionsByFileId = new HashMap<>();
   private final CompletableFuture<Void> started = new CompletableFuture<>();
+  private final CompletableFuture<Void> baseCountExceeded = new CompletableFuture<>();
+  private volatile long maxPositionCount = BASE_POSITION_COUNT;
 
   DirectorySocket(StreamRequest request, Exchange exchange) {
     super(request, Admission.Kind.DIRECTORY_FOLLOWER);
@@ -56,6 +59,9 @@ public final class DirectorySocket extends StreamSocket {
   @Override
   CompletableFuture<?> startStream(ChainFsClient client) {
     disconnection.thenRun(() -> started.completeExceptionally(new ClosedChannelException()));
+    baseCountExceeded
+        .thenCompose(unused -> Tasks.startAsync(() -> raiseLimit(client), request.executor()))
+        .exceptionally(this::failStream);
     getSession().demand();
     return started
         .orTimeout(START_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
@@ -86,18 +92,38 @@ public final class DirectorySocket extends StreamSocket {
           "expected 'FILE_ID OFFSET TRUNCATION_COUNT [closed]' or 'start', but got '%s'"
               .formatted(message));
     }
-    if (positionsByFileId.size() == MAX_POSITION_COUNT) {
-      throw new ChainFsException(
-          ErrorCode.LIMIT_EXCEEDED,
-          "a stream accepts %d positions; follow subdirectories instead"
-              .formatted(MAX_POSITION_COUNT));
-    }
     positionsByFileId.put(
         Long.valueOf(fields.group(1)),
         new LogPosition(
             Long.parseLong(fields.group(2)),
             Long.parseLong(fields.group(3)),
             fields.group(4) != null));
+    if (positionsByFileId.size() > BASE_POSITION_COUNT && !baseCountExceeded.isDone()) {
+      baseCountExceeded.complete(null);
+    } else {
+      readNextPosition();
+    }
+  }
+
+  /** A running follower has no limit on its files, so its next connection must accept them too. */
+  private CompletableFuture<?> raiseLimit(ChainFsClient client) throws IOException {
+    try {
+      long fileCount = socket.callReadOnly(() -> client.getUsage(path)).fileCount();
+      maxPositionCount = BASE_POSITION_COUNT + fileCount;
+    } catch (PermissionDeniedException e) {
+      // The limit stays.
+    }
+    readNextPosition();
+    return CompletableFuture.completedFuture(null);
+  }
+
+  private void readNextPosition() throws ChainFsException {
+    if (positionsByFileId.size() > maxPositionCount) {
+      throw new ChainFsException(
+          ErrorCode.LIMIT_EXCEEDED,
+          "this stream accepts %d positions; follow subdirectories instead"
+              .formatted(maxPositionCount));
+    }
     getSession().demand();
   }
 
