@@ -6,11 +6,9 @@ The README's known issues list what users can meet. This page has the causes of 
 
 | Bug | Cause |
 |---|---|
-| `open` on a mount gives `ESTALE` beside replacements | `OPEN` has no signed handle from its `LOOKUP`, so it misses the trashed file, and the kernel retries once. |
-| A rename on a mount that fails with `EDQUOT` ends an idle lease on its destination | The lease is released before the rename. |
-| A mount never evicts directory nodes | `NodeTable` invalidates only files. |
+| Before Linux 6.18, a mount evicts no directory nodes | The kernel cannot drop only unused entries. |
 | `admin status` omits bytes that only a snapshot has lost | Only `fsck` scans snapshots. |
-| Before the finalization, several fixes are partial | A destroyed journal batch costs all open replicas of its node. A mount truncates in two mutations, S3 deletes open logs permanently, a connector's deletion is decided just before its commit, and a deletion can revive a revoked handle. Without a trash, connectors delete open files. A sync and `tail -F` miss that a public directory has become private, and a multipart completion recreates such a directory as public. |
+| Before the finalization, several fixes are partial | A destroyed journal batch costs all open replicas of its node. A mount truncates in two mutations, S3 deletes open logs permanently, a connector's deletion is decided just before its commit, and a deletion can revive a revoked handle. Without a trash, connectors delete open files. A sync and `tail -F` miss that a public directory has become private, and an upload recreates such a directory as public. |
 
 A restore revives a revocation whose `crl.pem` only the members had, because running nodes do not learn it. A model tester showed that; it has no test.
 
@@ -26,9 +24,5 @@ The stalls that only the record of 0.5.0 admits are unexamined, apart from [an i
 - Hung reads on one disk mark the whole node as hung. A lease recovery may wait for replicas on a disk that was replaced without a restart.
 - `fsck DIRECTORY` omits a snapshot's deleted file while its recovery is pending. `quarantine --export` omits nodes that became unreachable before their first comparison.
 - The restore of an old backup sets the slewed clock back, which delays the expiry of all later files with explicit times. A primary whose clock is behind may make a mirror omit new files. A single sync may leave a read-only directory's mode widened.
-- Flink's restore misses a target whose directory is in the trash.
 - A copy out of a private bucket gets no access limit. As with `cp`, only the file's own mode counts.
-- A multipart completion also recreates public ancestors as private.
 - `core/run-core-load.py` reported 12 violations of W3 on df6ebda8. The five that it printed are extra `close` events. Its checker may predate the deferred `close` of suspended files; that is unresolved.
-- With TLS, administrators cannot abort other users' uploads.
-- A Python directory follower beyond 100,000 files fails at its next reconnect. A signal handler that joins writer threads may deadlock. A delayed resume can reopen a closed file.
