@@ -6,6 +6,7 @@ The README's known issues list what users can meet. This page has the causes of 
 
 | Bug | Cause |
 |---|---|
+| After a restore, a node that was accepted with a new data disk no longer counts as a lost host | [Its registration](bugs/acceptances-after-restore.md) looks like that of a disk that the discarded history replaced. |
 | Before Linux 6.18, a mount evicts no directory nodes | The kernel cannot drop only unused entries. |
 | `admin status` omits bytes that only a snapshot has lost | Only `fsck` scans snapshots. |
 | Before the finalization, several fixes are partial | A destroyed journal batch costs all open replicas of its node. A mount truncates in two mutations, S3 deletes open logs permanently, a connector's deletion is decided just before its commit, and a deletion can revive a revoked handle. Without a trash, connectors delete open files. A sync and `tail -F` miss that a public directory has become private, and an upload recreates such a directory as public. |

@@ -162,7 +162,9 @@ public final class RestoreSurvey {
             floor,
             Math.max(floor, findMaxBlockId() + floorIncrement),
             witnessedLogIndex,
-            lacksWitnessedEntry() || findMaxBlockId() > source.getSummary().getLastBlockId(),
+            lacksWitnessedEntry()
+                || lacksReportedIdentifier()
+                || findMaxBlockId() > source.getSummary().getLastBlockId(),
             List.copyOf(revokedCertificateIds));
     if (result.countLostHosts() >= Limits.REPLICA_COUNT && !nodeList.acceptDataLoss()) {
       problems.add(
@@ -181,6 +183,14 @@ public final class RestoreSurvey {
     return answersByStorageId.values().stream()
         .map(SurveyNodeResponse::getHistory)
         .anyMatch(history -> !source.containsEntry(history.getLogIndex(), history.getLogTerm()));
+  }
+
+  /** A node that has lost its journal knows no recent log entry, but still has its files. */
+  private boolean lacksReportedIdentifier() {
+    StateSummary summary = source.getSummary();
+    long lastIdentifier = Math.max(summary.getLastReplicaId(), summary.getLastStamp());
+    return answersByStorageId.values().stream()
+        .anyMatch(answer -> answer.getMaxIdentifier() > lastIdentifier);
   }
 
   /** Follows {@link #queryNodes}. A minority of wrong clocks does not affect the result. */

@@ -49,6 +49,51 @@ class QuarantineSafetyScenarioTest extends Scenario {
   }
 
   @Test
+  void changedNodesCountAsLostHostsOfARestore() {
+    List<StorageHost> chain = restoreWithOneLostHostAndTwoLostJournals();
+
+    assertThat(simulation.awaitFailure(acceptDirectories(chain.get(0))))
+        .hasMessageContaining("lostHostCount=2");
+  }
+
+  @Test
+  void acceptedNodeCountsAsALostHostOfARestore() {
+    List<StorageHost> chain = restoreWithOneLostHostAndTwoLostJournals();
+    chain.get(1).crash();
+    simulation.runFor(Duration.ofSeconds(15));
+    acceptDataLoss(chain.get(0));
+    cluster.changeLeader();
+    chain.get(1).start();
+    simulation.runFor(Duration.ofSeconds(10));
+
+    assertThat(simulation.awaitFailure(acceptDirectories(chain.get(1))))
+        .hasMessageContaining("lostHostCount=2");
+
+    acceptDataLoss(chain.get(1));
+    simulation.runFor(Duration.ofSeconds(30));
+    assertThat(getPendingReason()).contains("undecided");
+  }
+
+  private void acceptDataLoss(StorageHost host) {
+    NodeInfo change = simulation.await(host.getOperator().findChange()).orElseThrow();
+    simulation.await(host.getOperator().acceptChange(change, /* acceptDataLoss= */ true));
+  }
+
+  private List<StorageHost> restoreWithOneLostHostAndTwoLostJournals() {
+    file.writeAndFlush(1000);
+    List<StorageHost> chain = file.locateChain();
+    file.getClient().crash();
+    chain.forEach(StorageHost::crash);
+    for (StorageHost host : chain.subList(0, 2)) {
+      host.getJournalDisk().wipe();
+      host.start();
+    }
+    cluster.restoreMetadata(cluster.backUpMetadata(), chain.subList(2, 3));
+    simulation.runFor(Duration.ofSeconds(10));
+    return chain;
+  }
+
+  @Test
   void disksThatAreReplacedInTurnKeepTheLastReplicaOfALaterFile() {
     InMemoryKeyValueStore backup = cluster.backUpMetadata();
     List<StorageHost> chain = writeClosedFile();

@@ -21,8 +21,10 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** The storage nodes, in step with their durable records. */
@@ -110,6 +112,19 @@ public final class NodeRegistry implements NodeSet<Node> {
 
   public boolean isLostIfSilent(NodeRecord node) {
     return NodeTable.isLostIfSilent(node, runtime.getView().getNodes());
+  }
+
+  /** Returns the hosts that the latest restore has lost, or that returned without a journal. */
+  public Set<String> listHostsLostAtRestore() {
+    return nodes.stream()
+        .map(Node::getRecord)
+        .filter(
+            node ->
+                NodeTable.needsRegistration(node)
+                    ? isLostIfSilent(node)
+                    : node.getJournalLostAtRestore())
+        .map(NodeRecord::getHost)
+        .collect(Collectors.toSet());
   }
 
   /** Returns whether a decommissioning node is empty. It may be stopped, so it gets no replica. */

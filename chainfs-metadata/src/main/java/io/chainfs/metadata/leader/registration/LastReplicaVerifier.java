@@ -4,12 +4,10 @@ import static io.chainfs.metadata.message.ReplicaState.REPLICA_VALID;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.chainfs.metadata.leader.call.ReplicaQuery;
-import io.chainfs.metadata.leader.health.Node;
 import io.chainfs.metadata.leader.health.NodeRegistry;
 import io.chainfs.metadata.leader.node.NodeView;
 import io.chainfs.metadata.leader.runtime.LeaderRuntime;
 import io.chainfs.metadata.message.BlockRecord;
-import io.chainfs.metadata.message.NodeRecord;
 import io.chainfs.metadata.message.ReplicaRecord;
 import io.chainfs.metadata.state.block.Standbys;
 import io.chainfs.metadata.state.node.NodeTable;
@@ -72,31 +70,39 @@ record LastReplicaVerifier(
 
   /**
    * Until a node has registered after a restore, no record names the replicas that it received
-   * since the source. So it must not become the third lost host.
+   * since the source. So it must not become the third lost host. Other nodes that wait without
+   * their data count as lost.
    */
   private CompletableFuture<Void> checkLostHosts() {
+    Stream<String> waitingHosts =
+        waitingNodes
+            .streamChanges()
+            .filter(other -> isAwaited(other) && other.isDataMissing())
+            .filter(other -> !other.isAcceptedInDiscardedHistory())
+            .map(other -> other.request().getHost());
     long otherLostHostCount =
-        registry.getNodes().stream()
-            .map(Node::getRecord)
-            .filter(node -> NodeTable.needsRegistration(node) && registry.isLostIfSilent(node))
-            .map(NodeRecord::getHost)
+        Stream.concat(registry.listHostsLostAtRestore().stream(), waitingHosts)
             .filter(host -> !host.equals(change.request().getHost()))
             .distinct()
             .count();
-    boolean awaited =
-        Stream.concat(Stream.of(change.record()), change.displacedNodes().stream())
-            .anyMatch(
-                node ->
-                    node.getRestoredReplicaId() != 0
-                        && NodeTable.needsRegistration(node)
-                        && !registry.isRetired(node));
-    return awaited && change.isDataMissing() && otherLostHostCount >= Limits.REPLICA_COUNT - 1
+    return isAwaited(change)
+            && change.isDataMissing()
+            && otherLostHostCount >= Limits.REPLICA_COUNT - 1
         ? CompletableFuture.failedFuture(
             new ChainFsException(
                 ErrorCode.BLOCK_UNAVAILABLE,
                 "the node at %s lacks data, and this restore has lostHostCount=%d besides, so no other holder may have its bytes. Mount its disks, or start the lost nodes. Otherwise repeat with --accept-data-loss"
                     .formatted(change.request().getAddress(), otherLostHostCount)))
         : completedFuture(null);
+  }
+
+  private boolean isAwaited(DirectoryComparison comparison) {
+    return Stream.concat(Stream.of(comparison.record()), comparison.displacedNodes().stream())
+        .anyMatch(
+            node ->
+                node.getRestoredReplicaId() != 0
+                    && NodeTable.needsRegistration(node)
+                    && !registry.isRetired(node));
   }
 
   private CompletableFuture<Optional<BlockRecord>> findUnconfirmedBlock(List<IndexedReplica> page) {

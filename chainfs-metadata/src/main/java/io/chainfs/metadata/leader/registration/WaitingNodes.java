@@ -147,6 +147,10 @@ public final class WaitingNodes {
         .findFirst();
   }
 
+  Stream<DirectoryComparison> streamChanges() {
+    return streamEntries().map(entry -> entry.comparison);
+  }
+
   Optional<DirectoryComparison> findChange(long changeId) {
     return findEntry(changeId).map(entry -> entry.comparison);
   }

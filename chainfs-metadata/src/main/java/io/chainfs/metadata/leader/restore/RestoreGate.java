@@ -10,7 +10,6 @@ import io.chainfs.protocol.message.ErrorCode;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.Collectors;
 
 /**
  * Keeps a restored group from serving until every storage node has registered or is lost. A node
@@ -41,12 +40,7 @@ public final class RestoreGate {
 
   /** Three lost hosts could form a chain, or hold every replica of a block. */
   public void checkDecommission(NodeRecord node) throws ChainFsException {
-    Set<String> lostHosts =
-        registry.getNodes().stream()
-            .map(Node::getRecord)
-            .filter(other -> NodeTable.needsRegistration(other) && registry.isLostIfSilent(other))
-            .map(NodeRecord::getHost)
-            .collect(Collectors.toSet());
+    Set<String> lostHosts = registry.listHostsLostAtRestore();
     if (waiting
         && NodeTable.needsRegistration(node)
         && lostHosts.size() == Limits.REPLICA_COUNT - 1

@@ -6,6 +6,7 @@ import io.chainfs.metadata.leader.health.NodeRegistry;
 import io.chainfs.metadata.leader.runtime.LeaderRuntime;
 import io.chainfs.metadata.state.block.Quarantine;
 import io.chainfs.metadata.state.node.NodeTable;
+import io.chainfs.protocol.Limits;
 import io.chainfs.protocol.message.ReplicaReport;
 import io.chainfs.protocol.message.SurveyNodeRequest;
 import io.chainfs.protocol.message.SurveyNodeResponse;
@@ -119,8 +120,16 @@ public final class SourceSearch {
     return new SourceEvidence(
         replicas,
         lostHostCount,
-        calls.values().stream().anyMatch(call -> call.join().getDirectoryFailed()),
+        calls.values().stream().anyMatch(call -> call.join().getDirectoryFailed())
+            || hasThirdLossByJournal(),
         runtime.getView().getSummary().getRestoreSourceOutdated());
+  }
+
+  /** A node that has lost its journal answers, but may lack the only remaining replica. */
+  private boolean hasThirdLossByJournal() {
+    return registry.listHostsLostAtRestore().size() >= Limits.REPLICA_COUNT
+        && registry.getNodes().stream()
+            .anyMatch(node -> !isSilent(node) && node.getRecord().getJournalLostAtRestore());
   }
 
   private static boolean isSilent(Node node) {

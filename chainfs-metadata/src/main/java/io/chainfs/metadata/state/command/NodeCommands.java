@@ -150,8 +150,15 @@ public final class NodeCommands {
         previous != null
             && (request.getJournalLost()
                 || request.getDurableSequence() < previous.getDurableSequence());
+    boolean journalLostAtRestore =
+        previous != null
+            && tables.counters.getFeatureLevel().recordsJournalLossAtRestore()
+            && (NodeTable.needsRegistration(previous)
+                ? oldDisk
+                : previous.getJournalLostAtRestore());
     NodeRecord node =
         createRecord(previous, request, oldDisk).toBuilder()
+            .setJournalLostAtRestore(journalLostAtRestore)
             .setDecommissioning(
                 previous == null ? nodes.removeTombstone(storageId) : previous.getDecommissioning())
             .setComparisonPending(

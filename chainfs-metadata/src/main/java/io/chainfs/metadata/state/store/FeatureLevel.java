@@ -341,6 +341,11 @@ public enum FeatureLevel {
     return isAtLeast(LEVEL_6);
   }
 
+  /** A node that returns to a restored group without its journal counts as a lost host. */
+  public boolean recordsJournalLossAtRestore() {
+    return isAtLeast(LEVEL_6);
+  }
+
   /** Each change of the live tree is stored as an event for watches. */
   public boolean recordsEvents() {
     return isAtLeast(LEVEL_5);
