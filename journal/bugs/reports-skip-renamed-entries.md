@@ -16,5 +16,6 @@ counters of renames, and lists again only after one. `du` then takes its total f
 `put` split a renamed directory that had gained a file, and gave the second part a public parent; that is now an error. It also failed beside mere creations. A local file system has no rename counter,
 so `put` now accepts two further passes in which no visited inode has a new path and no older file appears. An entry is then missed only if it moves against the walk in three passes in a row.
 
-`LocalTreeWalkTest.fileThatMovesAgainstEveryPassIsVisitedOrReported` is that expected failure. Its listings and times equal those of mere creations, so no rule on them can accept only those.
-Failing for both was the first fix. inotify would see the departures, but not on a network file system, and only within its limit of watches; it was not built.
+The listings and times of such a walk equal those of mere creations, so no rule on them can accept only those. From its second pass, `put` therefore watches the directories with inotify (`RemovalWatch`), and accepts
+a pass only if no entry has left one. A directory that was not watched from the start of the pass must be unchanged since then: a new one, one beyond the kernel's limit of watches, or one on a network file system.
+`LocalTreeWalkTest.fileThatMovesAgainstEveryPassIsVisitedOrReported` was the expected failure. The cost is that `put` exits 1, after copying all that it saw, if each of eight passes overlaps such a change.

@@ -23,7 +23,8 @@ import java.util.function.Consumer;
  * One walk of a local tree, parents first, through symbolic links. An entry that moves from the
  * unlisted to the listed part is in no listing, so the tree is listed again until no directory has
  * changed during a pass. A directory's time does not tell a creation from a rename, so two further
- * passes without a trace of a rename also suffice.
+ * passes without a trace of a rename also suffice, if no entry has left a directory during the
+ * last.
  */
 final class LocalTreeWalk extends SimpleFileVisitor<Path> {
   /** Receives each directory and file. */
@@ -44,6 +45,13 @@ final class LocalTreeWalk extends SimpleFileVisitor<Path> {
   private final Set<Path> renamedPaths = new HashSet<>();
   private final Map<Path, FileTime> changeTimes = new HashMap<>();
   private final FileTime startTime = FileTime.from(Instant.now().minus(TIME_RESOLUTION));
+  private final RemovalWatch removals = new RemovalWatch();
+
+  /** The directories of this pass that {@link #removals} has not watched since its start. */
+  private final Set<Path> unwatchedDirectories = new HashSet<>();
+
+  private FileTime passStartTime = startTime;
+  private int pass;
   private boolean failed;
   private boolean renameSeen;
 
@@ -54,17 +62,28 @@ final class LocalTreeWalk extends SimpleFileVisitor<Path> {
   }
 
   void visitTree() throws IOException {
-    int lastRenamePass = 1;
-    for (int pass = 1; pass <= MAX_PASS_COUNT; pass++) {
-      changeTimes.clear();
-      renameSeen = false;
-      Files.walkFileTree(root, Set.of(FileVisitOption.FOLLOW_LINKS), Integer.MAX_VALUE, this);
-      lastRenamePass = renameSeen ? pass : lastRenamePass;
-      if (failed || pass == lastRenamePass + 2 || areDirectoriesUnchanged()) {
-        return;
+    try (removals) {
+      int lastRenamePass = 1;
+      for (pass = 1; pass <= MAX_PASS_COUNT; pass++) {
+        changeTimes.clear();
+        unwatchedDirectories.clear();
+        renameSeen = false;
+        passStartTime = FileTime.from(Instant.now().minus(TIME_RESOLUTION));
+        Files.walkFileTree(root, Set.of(FileVisitOption.FOLLOW_LINKS), Integer.MAX_VALUE, this);
+        lastRenamePass = renameSeen ? pass : lastRenamePass;
+        if (failed || areDirectoriesUnchanged(changeTimes.keySet())) {
+          return;
+        }
+        if (pass > 1
+            && !removals.pollRemovals()
+            && pass >= lastRenamePass + 2
+            && areDirectoriesUnchanged(unwatchedDirectories)
+            && unwatchedDirectories.stream().allMatch(this::predatesPass)) {
+          return;
+        }
+        fileKeys.finishPass();
+        pathHashes.finishPass();
       }
-      fileKeys.finishPass();
-      pathHashes.finishPass();
     }
     errorReporter.accept(
         new IOException(root + " changed during every listing, and an entry may have been missed"));
@@ -76,6 +95,9 @@ final class LocalTreeWalk extends SimpleFileVisitor<Path> {
       throws IOException {
     try {
       LocalFiles.checkEncoding(directory);
+      if (pass > 1 && !removals.watchDirectory(directory)) {
+        unwatchedDirectories.add(directory);
+      }
       FileTime changeTime = readChangeTime(directory);
       if (Duration.between(changeTime.toInstant(), Instant.now()).abs().compareTo(TIME_RESOLUTION)
           < 0) {
@@ -129,10 +151,14 @@ final class LocalTreeWalk extends SimpleFileVisitor<Path> {
     return FileVisitResult.CONTINUE;
   }
 
-  private boolean areDirectoriesUnchanged() throws IOException {
+  private boolean predatesPass(Path directory) {
+    return changeTimes.getOrDefault(directory, passStartTime).compareTo(passStartTime) < 0;
+  }
+
+  private boolean areDirectoriesUnchanged(Set<Path> directories) throws IOException {
     try {
-      for (Map.Entry<Path, FileTime> directory : changeTimes.entrySet()) {
-        if (!readChangeTime(directory.getKey()).equals(directory.getValue())) {
+      for (Path directory : directories) {
+        if (!readChangeTime(directory).equals(changeTimes.get(directory))) {
           return false;
         }
       }

@@ -3,7 +3,6 @@ package io.chainfs.cli.transfer;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.chainfs.testing.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -50,7 +49,6 @@ class LocalTreeWalkTest {
 
   /** In each pass, the file moves from the third directory to the first, and then back. */
   @Test
-  @ExpectedFailure("the visits of the moving file")
   void fileThatMovesAgainstEveryPassIsVisitedOrReported(@TempDir Path tree) throws IOException {
     for (String name : List.of("a", "b", "c", "d")) {
       Files.createDirectory(tree.resolve(name));
@@ -79,6 +77,20 @@ class LocalTreeWalkTest {
       assertThat(visitedFiles)
           .as("the visits of the moving file")
           .anyMatch(file -> file.endsWith("moving"));
+    }
+  }
+
+  @Test
+  void watchReportsRemovalsButNoCreations() throws IOException {
+    try (RemovalWatch watch = new RemovalWatch()) {
+      assertThat(watch.watchDirectory(root.resolve("one"))).isFalse();
+      assertThat(watch.watchDirectory(root.resolve("one"))).isTrue();
+      for (int round = 0; round < 20; round++) {
+        Path file = Files.createTempFile(root.resolve("one"), "new", "");
+        assertThat(watch.pollRemovals()).isFalse();
+        Files.move(file, root.resolve("two").resolve(file.getFileName()));
+        assertThat(watch.pollRemovals()).isTrue();
+      }
     }
   }
 
