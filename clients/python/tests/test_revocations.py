@@ -1,10 +1,12 @@
 import base64
+import ssl
 from contextlib import suppress
 
+import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from chainfs._revocations import parse_revoked_ids
+from chainfs._revocations import Revocations, parse_revoked_ids
 
 LISTS = st.dictionaries(
     st.binary(max_size=200), st.lists(st.binary(min_size=1, max_size=20), max_size=30), min_size=1
@@ -47,3 +49,13 @@ def test_damage_raises_no_other_error_than_value_error(lists, position, replacem
     encoding[position : position + 1] = replacement
     with suppress(ValueError):
         parse_revoked_ids(format_pem(encoding))
+
+
+def test_restart_with_an_older_list_revives_no_certificate(tmp_path):
+    for serial_numbers in ([b"old", b"new"], [b"old"]):
+        (tmp_path / "crl.pem").write_bytes(format_pem(encode_list(b"issuer", serial_numbers)))
+        revocations = Revocations(tmp_path)
+        revocations.reload_list()
+        revocations.check_certificate((b"issuer", b"valid"))
+        with pytest.raises(ssl.SSLCertVerificationError):
+            revocations.check_certificate((b"issuer", b"new"))

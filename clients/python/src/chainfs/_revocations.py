@@ -5,8 +5,10 @@ OpenSSL's own check is not used, because it refuses every certificate once a lis
 
 import base64
 import logging
+import os
 import re
 import ssl
+import tempfile
 import time
 from pathlib import Path
 
@@ -17,17 +19,19 @@ CertificateId = tuple[bytes, bytes]
 
 _logger = logging.getLogger("chainfs")
 _PEM_LIST = re.compile(rb"-----BEGIN X509 CRL-----([^-]*)-----END X509 CRL-----")
+_KNOWN_ID = re.compile(r"^((?:[0-9a-f]{2})*)-((?:[0-9a-f]{2})+)\s*$", re.MULTILINE)
 _RELOAD_INTERVAL_SECONDS = 1.0
 _INTEGER_TAG = 0x02
 _SEQUENCE_TAG = 0x30
 
 
 class Revocations:
-    """All that a directory's list has revoked in this process, so an older list revives nothing."""
+    """All that a directory's list has ever revoked, so an older list revives nothing."""
 
     def __init__(self, tls_directory: Path) -> None:
         self._file = tls_directory / "crl.pem"
-        self._revoked_ids: set[CertificateId] = set()
+        self._known_file = tls_directory / "known-revocations-python.txt"
+        self._revoked_ids = self._read_known_ids()
         self._content: bytes | None = None
         self._reload_time: float | None = None
 
@@ -37,6 +41,7 @@ class Revocations:
             content = self._file.read_bytes() if self._file.exists() else None
             if content != self._content and content is not None:
                 self._revoked_ids |= parse_revoked_ids(content)
+                self._store_known_ids()
             self._content = content
         except (OSError, ValueError) as error:
             if self._reload_time is None:
@@ -52,6 +57,37 @@ class Revocations:
             raise ssl.SSLCertVerificationError(
                 ssl.SSL_ERROR_SSL, f"the gateway's certificate is revoked by {self._file}"
             )
+
+    def _read_known_ids(self) -> set[CertificateId]:
+        try:
+            content = self._known_file.read_text("latin-1") if self._known_file.exists() else ""
+        except OSError as error:
+            _logger.warning("Cannot read the known revocations: %s", error)
+            return set()
+        return {
+            (bytes.fromhex(issuer), bytes.fromhex(serial_number))
+            for issuer, serial_number in _KNOWN_ID.findall(content)
+        }
+
+    def _store_known_ids(self) -> None:
+        known_ids = self._read_known_ids()
+        if self._revoked_ids <= known_ids:
+            return
+        known_ids |= self._revoked_ids
+        lines = [f"{issuer.hex()}-{serial_number.hex()}\n" for issuer, serial_number in known_ids]
+        try:
+            descriptor, temporary_path = tempfile.mkstemp(dir=self._known_file.parent)
+            try:
+                with open(descriptor, "w", encoding="ascii") as output:
+                    os.fchmod(descriptor, 0o644)
+                    output.writelines(sorted(lines))
+                    output.flush()
+                    os.fsync(descriptor)
+                Path(temporary_path).replace(self._known_file)
+            finally:
+                Path(temporary_path).unlink(missing_ok=True)
+        except OSError as error:
+            _logger.info("After a restart, only crl.pem has the revocations: %s", error)
 
 
 _instances: dict[Path, Revocations] = {}

@@ -8,10 +8,14 @@ import io.chainfs.transport.netty.TlsContext;
 import java.io.IOException;
 import java.math.BigInteger;
 import java.nio.channels.FileChannel;
+import java.nio.file.FileVisitResult;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.nio.file.SimpleFileVisitor;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.BasicFileAttributes;
 import java.security.GeneralSecurityException;
 import java.security.KeyPair;
 import java.security.KeyPairGenerator;
@@ -234,12 +238,30 @@ public final class CertificateAuthority {
       X509CRLHolder list =
           builder.build(new JcaContentSignerBuilder(SIGNATURE_ALGORITHM).build(key));
       PemFiles.writeRevocationList(listFile, list);
-      try (Stream<Path> paths = Files.walk(directory.toRealPath(), 3)) {
-        for (Path issued :
-            paths.filter(path -> path.endsWith(TlsContext.CERTIFICATE_FILE)).toList()) {
-          copyRevocationList(list, requireNonNull(issued.getParent()));
-        }
-      }
+      Files.walkFileTree(
+          directory.toRealPath(),
+          Set.of(),
+          3,
+          new SimpleFileVisitor<>() {
+            @Override
+            public FileVisitResult visitFile(Path file, BasicFileAttributes attributes)
+                throws IOException {
+              if (file.endsWith(TlsContext.CERTIFICATE_FILE)) {
+                copyRevocationList(list, requireNonNull(file.getParent()));
+              }
+              return FileVisitResult.CONTINUE;
+            }
+
+            /** A process that uses an issued directory creates temporary files there. */
+            @Override
+            public FileVisitResult visitFileFailed(Path file, IOException error)
+                throws IOException {
+              if (error instanceof NoSuchFileException) {
+                return FileVisitResult.CONTINUE;
+              }
+              throw error;
+            }
+          });
       return listFile;
     } catch (OperatorCreationException e) {
       throw new IOException("cannot sign the revocation list: " + e.getMessage(), e);

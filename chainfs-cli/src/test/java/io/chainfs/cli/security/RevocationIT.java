@@ -20,7 +20,6 @@ import io.chainfs.protocol.AdminMethods;
 import io.chainfs.protocol.Role;
 import io.chainfs.protocol.message.Empty;
 import io.chainfs.protocol.message.ReloadResponse;
-import io.chainfs.testing.ExpectedFailure;
 import io.chainfs.transport.Network;
 import io.chainfs.transport.netty.NettyTransport;
 import io.chainfs.transport.netty.PortReservations;
@@ -196,7 +195,6 @@ class RevocationIT extends SecureClusterTestBase {
   }
 
   @Test
-  @ExpectedFailure("the exit status without the list")
   void restartedClientWithoutTheListRefusesARevokedServer() throws Exception {
     Path identity =
         openAuthority()

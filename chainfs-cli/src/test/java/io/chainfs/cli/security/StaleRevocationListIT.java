@@ -47,6 +47,7 @@ class StaleRevocationListIT extends SecureClusterTestBase {
     LocalNode member =
         cluster.getNode(getLeader().getName().endsWith("0") ? "metadata-1" : "metadata-0");
     member.kill();
+    deleteKnownRevocations(member);
     cluster.startNode(member);
     cluster.awaitReady(member);
     awaitRevocation(admin, revoked, member);
@@ -55,10 +56,14 @@ class StaleRevocationListIT extends SecureClusterTestBase {
         .ignoreExceptions()
         .until(() -> hasSnapshotSince(member, revocationTime));
     cluster.kill();
+    deleteKnownRevocations(member);
     // Without a quorum, it replays no entry.
     cluster.startNode(member);
     awaitRevocation(admin, revoked, member);
     cluster.kill();
+    for (LocalNode server : cluster.getNodes()) {
+      deleteKnownRevocations(server);
+    }
     cluster.start();
     for (LocalNode server : cluster.getNodes()) {
       awaitRevocation(admin, revoked, server);
@@ -75,6 +80,10 @@ class StaleRevocationListIT extends SecureClusterTestBase {
                     && attributes.lastModifiedTime().compareTo(time) > 0)) {
       return snapshots.findAny().isPresent();
     }
+  }
+
+  private static void deleteKnownRevocations(LocalNode server) throws IOException {
+    Files.deleteIfExists(getListFile(server).resolveSibling(TlsContext.KNOWN_REVOCATIONS_FILE));
   }
 
   private static Path getListFile(LocalNode server) {

@@ -63,6 +63,8 @@ final class Membership {
   private long nextWitnessRecordNanos;
   private long nextIdleReportNanos;
   private boolean heartbeatRequested;
+  private long revocationDigest;
+  private boolean revocationsOutdated;
   private boolean registrationRequested;
   private boolean reportedIdle;
   private boolean draining;
@@ -264,6 +266,7 @@ final class Membership {
             .setWitnessedLogTerm(witnessed.getLogTerm())
             .setLoad(lastLoad)
             .setDraining(draining)
+            .setRequestsRevocations(revocationsOutdated)
             .setRequestsProbe(!access.hasReceivedCommand())
             .addAllDamagedReplicaIds(mergeIds(reports, HeartbeatRequest::getDamagedReplicaIdsList))
             .addAllIdleOpenBlockIds(mergeIds(reports, HeartbeatRequest::getIdleOpenBlockIdsList))
@@ -323,6 +326,7 @@ final class Membership {
     witnessHistory(response.getAuthority());
     registration.recordFeatureLevel(response.getAuthority());
     store.getDirectories().getKnownNodes().setNodes(response.getKnownNodesList());
+    applyRevocations(response);
     shards.runOnAll(shard -> shard.applyResponse(request, response));
     if (request.getDraining()
         && (request.getLoad().getStreamCount() == 0 || !response.getLeavePipelines())) {
@@ -338,6 +342,21 @@ final class Membership {
     long delayMillis =
         Math.max(MIN_HEARTBEAT_INTERVAL.toMillis(), urgent ? 0 : response.getIntervalMillis());
     heartbeatTimer = loop.schedule(Duration.ofMillis(delayMillis), this::sendHeartbeat);
+  }
+
+  private void applyRevocations(HeartbeatResponse response) {
+    List<String> ids = response.getRevokedCertificateIdsList();
+    if (!ids.isEmpty()) {
+      revocationDigest = response.getRevocationDigest();
+      shards.runOnAll(
+          shard ->
+              shard
+                  .getNetwork()
+                  .findRevocations()
+                  .ifPresent(known -> known.addCertificateIds(ids)));
+    }
+    revocationsOutdated =
+        response.getRevocationDigest() != 0 && response.getRevocationDigest() != revocationDigest;
   }
 
   private void witnessHistory(Authority authority) {

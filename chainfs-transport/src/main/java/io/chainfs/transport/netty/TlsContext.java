@@ -59,6 +59,9 @@ public final class TlsContext implements AutoCloseable, Revocations {
   /** Optional: the CA's certificate revocation list. */
   public static final String REVOCATION_FILE = "crl.pem";
 
+  /** Written by the directory's processes: every revocation that they have seen. */
+  public static final String KNOWN_REVOCATIONS_FILE = "known-revocations.txt";
+
   private static final Logger LOG = LoggerFactory.getLogger(TlsContext.class);
 
   /** In a delegated subject, names the certificate that the delegating server has verified. */
@@ -185,6 +188,7 @@ public final class TlsContext implements AutoCloseable, Revocations {
   void reloadFiles() {
     directory.reloadFiles();
     peers.closeUntrustedPeers();
+    directory.storeRevocations();
   }
 
   void reloadChangedFiles() {
@@ -264,6 +268,7 @@ public final class TlsContext implements AutoCloseable, Revocations {
     try {
       directory.reloadChangedFiles();
       peers.closeUntrustedPeers();
+      directory.storeRevocations();
     } catch (RuntimeException e) {
       // An exception would cancel all later checks.
       LOG.error("Cannot check the certificates of open connections", e);

@@ -22,6 +22,7 @@ final class TlsDirectory {
   private volatile TlsCredentials credentials;
 
   // Guarded by this.
+  private final RevocationFile revocationFile;
   private List<String> loadedVersions;
   private List<String> refusedVersions = List.of();
 
@@ -29,7 +30,20 @@ final class TlsDirectory {
     this.path = path;
     this.serverProvider = serverProvider;
     loadedVersions = readFileVersions();
-    credentials = TlsCredentials.load(path, serverProvider, new RevocationList());
+    revocationFile = new RevocationFile(path, System.getenv("STATE_DIRECTORY"));
+    RevocationList revocations = new RevocationList();
+    revocations.addCertificateIds(revocationFile.readIds());
+    credentials = TlsCredentials.load(path, serverProvider, revocations);
+    storeRevocations();
+  }
+
+  /** Omits this process's own certificate, which its peers refuse. */
+  synchronized void storeRevocations() {
+    TlsCredentials current = credentials;
+    revocationFile.storeIds(
+        current.revocations().getCertificateIds().stream()
+            .filter(id -> !id.equals(current.certificateId()))
+            .toList());
   }
 
   TlsCredentials getCredentials() {

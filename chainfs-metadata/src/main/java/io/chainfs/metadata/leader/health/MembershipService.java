@@ -19,7 +19,11 @@ import io.chainfs.protocol.message.ErrorCode;
 import io.chainfs.protocol.message.HeartbeatRequest;
 import io.chainfs.protocol.message.HeartbeatResponse;
 import io.chainfs.protocol.message.RegisterNodeRequest;
+import io.chainfs.transport.Revocations;
+import java.nio.charset.StandardCharsets;
 import java.util.List;
+import java.util.Set;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import org.slf4j.Logger;
@@ -40,6 +44,8 @@ public final class MembershipService {
   private final Predicate<Node> needsRegistration;
   private final long defaultBlockSize;
   private final int reservePercent;
+  private List<String> revokedIds = List.of();
+  private long revocationDigest;
 
   public MembershipService(
       LeaderRuntime runtime,
@@ -130,6 +136,7 @@ public final class MembershipService {
     }
     HeartbeatResponse.Builder response = HeartbeatResponse.newBuilder();
     health.recordHeartbeat(node, response);
+    addRevocations(request, response);
     int nodeCount = registry.getNodes().size();
     int intervalMillis =
         node.hasTraffic() || node.draining || node.samplesRequested || response.getRunProbes()
@@ -145,6 +152,30 @@ public final class MembershipService {
         .setOtherRackAvailable(hasSpareInOtherRack(node))
         .setLeavePipelines(
             (node.isSlow() || node.isLeaving()) && registry.canFormChain(this::isSpare));
+  }
+
+  /** The set of revocations only grows, so its size reveals a change. */
+  private void addRevocations(HeartbeatRequest request, HeartbeatResponse.Builder response) {
+    Set<String> knownIds =
+        context
+            .getRpcClient()
+            .findRevocations()
+            .map(Revocations::getCertificateIds)
+            .orElse(Set.of());
+    if (Math.min(knownIds.size(), Revocations.MAX_SHARED_COUNT) != revokedIds.size()) {
+      revokedIds = knownIds.stream().limit(Revocations.MAX_SHARED_COUNT).toList();
+      revocationDigest =
+          revokedIds.stream()
+              .mapToLong(
+                  id ->
+                      UUID.nameUUIDFromBytes(id.getBytes(StandardCharsets.UTF_8))
+                          .getLeastSignificantBits())
+              .sum();
+    }
+    response.setRevocationDigest(revocationDigest);
+    if (request.getRequestsRevocations()) {
+      response.addAllRevokedCertificateIds(revokedIds);
+    }
   }
 
   /** Such a node may get no heartbeat response, so the other members tell its idle writers. */
