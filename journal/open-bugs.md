@@ -8,10 +8,7 @@ The README's known issues list what users can meet. This page has the causes of 
 |---|---|
 | After a restore, a node that was accepted with a new data disk no longer counts as a lost host | [Its registration](bugs/acceptances-after-restore.md) looks like that of a disk that the discarded history replaced. |
 | Before Linux 6.18, a mount evicts no directory nodes | The kernel cannot drop only unused entries. |
-| `admin status` omits bytes that only a snapshot has lost | Only `fsck` scans snapshots. |
 | Before the finalization, several fixes are partial | A destroyed journal batch costs all open replicas of its node. A mount truncates in two mutations, S3 deletes open logs permanently, a connector's deletion is decided just before its commit, and a deletion can revive a revoked handle. Without a trash, connectors delete open files. A sync and `tail -F` miss that a public directory has become private, and an upload recreates such a directory as public. |
-
-A restore revives a revocation whose `crl.pem` only the members had, because running nodes do not learn it. A model tester showed that; it has no test.
 
 The fixes of the [first probes](first-probes.md#what-stands-in-the-way) and of the [placement's hot spots](bugs/failed-link-concentrates-logs.md) have not run on 400 machines.
 
@@ -23,7 +20,5 @@ The stalls that only the record of 0.5.0 admits are unexamined, apart from [an i
 - Once, on saturated cores, a group had no leader for 60 s after a move of a member and a kill of all. Ten repetitions recovered, and the logs were not kept.
 - Once, a flush took 30 s during rolling kills on overloaded cores.
 - Hung reads on one disk mark the whole node as hung. A lease recovery may wait for replicas on a disk that was replaced without a restart.
-- `fsck DIRECTORY` omits a snapshot's deleted file while its recovery is pending. `quarantine --export` omits nodes that became unreachable before their first comparison.
-- The restore of an old backup sets the slewed clock back, which delays the expiry of all later files with explicit times. A primary whose clock is behind may make a mirror omit new files. A single sync may leave a read-only directory's mode widened.
 - A copy out of a private bucket gets no access limit. As with `cp`, only the file's own mode counts.
 - `core/run-core-load.py` reported 12 violations of W3 on df6ebda8. The five that it printed are extra `close` events. Its checker may predate the deferred `close` of suspended files; that is unresolved.

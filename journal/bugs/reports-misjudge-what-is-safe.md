@@ -11,4 +11,4 @@ All five were found by a model tester on real processes. Each has a test in `Ope
 | Two concurrent decommissions left two hosts. | Both were checked before either was committed. | They share the queue of the maintenances. |
 
 - **Cost.** While a quarantine exists, each page of `fsck` with a missing block makes those nodes scan their replicas. `fsck` of a tree with snapshots reads all saved entries.
-- **Limit.** The count of missing blocks in `admin status` comes from block records. It includes blocks that await adoption, and omits bytes that only a snapshot has lost.
+- **Limit.** The count of missing blocks in `admin status` comes from block records. It includes blocks that await adoption.

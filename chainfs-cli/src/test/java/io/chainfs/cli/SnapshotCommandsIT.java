@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.chainfs.cli.support.Polling;
 import io.chainfs.cli.testing.ClusterFixture;
 import io.chainfs.cli.testing.CommandRunner;
 import io.chainfs.client.ChainFsClient;
@@ -81,6 +82,12 @@ class SnapshotCommandsIT {
           .until(() -> runner.runCommand("fsck", path).exitCode() == 0);
       assertThat(runner.expectJson("fsck", path).get("block_count").asInt()).as(path).isEqualTo(2);
     }
+    assertThat(
+            Polling.waitUntil(
+                Duration.ofMinutes(1),
+                () -> !runner.expectJson("admin", "status").get("snapshots_unchecked").asBoolean()))
+        .as("the check of the snapshots")
+        .isTrue();
     assertThat(runner.expectJson("admin", "status").get("snapshot_bytes").asLong())
         .isEqualTo(content.length() + 5);
 

@@ -112,6 +112,7 @@ final class FsckRun {
   private boolean prefersScan(long directoryId, UsageInfo usage) throws IOException {
     return !usage.getInSnapshot()
         && (usage.getSnapshotBytes() > 0
+            || usage.getHasSnapshots()
             || usage.getFileCount()
                 >= admin.getClusterSummary().getBlockCount() / SCANNED_BLOCKS_PER_CALL)
         && isUnrestricted(directoryId);

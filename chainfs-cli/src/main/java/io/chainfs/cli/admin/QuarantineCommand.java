@@ -8,6 +8,7 @@ import io.chainfs.config.TerminalText;
 import io.chainfs.config.Units;
 import io.chainfs.protocol.AdminMethods;
 import io.chainfs.protocol.message.ListQuarantineRequest;
+import io.chainfs.protocol.message.ListQuarantineResponse;
 import io.chainfs.protocol.message.NodeInfo;
 import io.chainfs.protocol.message.NodeState;
 import io.chainfs.protocol.message.PurgeQuarantineRequest;
@@ -58,6 +59,7 @@ final class QuarantineCommand extends ClientCommand {
 
   @Mixin OutputOptions output;
 
+  private final List<String> unlistedNodes = new ArrayList<>();
   private long replicaCount;
   private long byteCount;
 
@@ -81,11 +83,10 @@ final class QuarantineCommand extends ClientCommand {
     ListQuarantineRequest.Builder request = ListQuarantineRequest.newBuilder();
     List<QuarantinedReplica> page;
     do {
-      page =
-          getClient()
-              .getAdmin()
-              .callLeader(AdminMethods.LIST_QUARANTINE, request.build())
-              .getReplicasList();
+      ListQuarantineResponse response =
+          getClient().getAdmin().callLeader(AdminMethods.LIST_QUARANTINE, request.build());
+      unlistedNodes.addAll(response.getUnlistedNodesList());
+      page = response.getReplicasList();
       for (QuarantinedReplica replica : page) {
         printer.accept(replica);
         request.setStartAfter(replica);
@@ -95,7 +96,16 @@ final class QuarantineCommand extends ClientCommand {
     } while (!page.isEmpty());
     output.printTextLine(
         "%d quarantined replicas, %s".formatted(replicaCount, Units.formatSize(byteCount)));
-    return Map.of("replica_count", replicaCount, "bytes", byteCount);
+    if (!unlistedNodes.isEmpty() && exportDirectory == null) {
+      output.printTextLine("There may be more, because " + describeUnlistedNodes());
+    }
+    return Map.of(
+        "replica_count", replicaCount, "bytes", byteCount, "unlisted_nodes", unlistedNodes);
+  }
+
+  private String describeUnlistedNodes() {
+    return "the replicas of %s have not been listed since the restore; start each node, or run 'chainfs admin decommission'"
+        .formatted(String.join(", ", unlistedNodes));
   }
 
   private Map<String, Object> exportBlocks(Path directory, IoConsumer<ExportedBlock> printer)
@@ -124,6 +134,10 @@ final class QuarantineCommand extends ClientCommand {
       if (block != null) {
         printer.accept(block);
       }
+    }
+    if (!unlistedNodes.isEmpty()) {
+      reportError(
+          new IOException("the export may lack blocks, because " + describeUnlistedNodes()));
     }
     return totals;
   }

@@ -37,9 +37,11 @@ final class Destination {
   }
 
   private final ChainFsClient client;
+  private final String rootPrefix;
 
-  Destination(ChainFsClient client) {
-    this.client = client;
+  Destination(RemotePath root) {
+    client = root.client();
+    rootPrefix = root.path().equals("/") ? "/" : root.path() + "/";
   }
 
   void createDirectory(String path) throws IOException {
@@ -208,9 +210,10 @@ final class Destination {
     }
   }
 
+  /** No job would restore a mode outside the root. */
   private void grantOwnerAccess(FileStatus entry) throws IOException {
     int access = entry.directory() ? OWNER_DIRECTORY_ACCESS : OWNER_FILE_ACCESS;
-    if ((entry.mode() & access) != access) {
+    if ((entry.mode() & access) != access && (entry.path() + "/").startsWith(rootPrefix)) {
       client.setMode(entry.path(), entry.mode() | access);
     }
   }

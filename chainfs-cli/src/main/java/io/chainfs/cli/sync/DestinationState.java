@@ -17,18 +17,25 @@ import java.util.concurrent.ConcurrentHashMap;
 
 /** What the jobs need to know about the destination's cluster. Thread-safe. */
 final class DestinationState {
+  interface Clock {
+    Instant readTime() throws IOException;
+  }
+
+  private static final Duration MAX_CLOCK_OFFSET = Duration.ofSeconds(10);
   private static final int ORIGIN_ID_FEATURE_LEVEL = 6;
   private static final int MAX_CACHED_POLICY_COUNT = 10_000;
 
   private final RemotePath root;
+  private final Clock sourceClock;
 
   /** The effective policy by directory. It only selects the files that are worth a fresh read. */
   private final Map<String, Optional<RetentionPolicy>> cachedPolicies = new ConcurrentHashMap<>();
 
   private volatile boolean storesOriginIds;
 
-  DestinationState(RemotePath root) {
+  DestinationState(RemotePath root, Clock sourceClock) {
     this.root = root;
+    this.sourceClock = sourceClock;
   }
 
   /** Call this before each scan. */
@@ -60,9 +67,13 @@ final class DestinationState {
     return status == null ? "" : status.fileId() + " " + status.truncationCount();
   }
 
-  /** Returns the cluster's wall clock, or the local one if its release does not report it. */
   Instant readTime() throws IOException {
-    long timeMillis = root.client().getAdmin().getClusterSummary().getTimeMillis();
+    return readTime(root.client());
+  }
+
+  /** Returns the cluster's wall clock, or the local one if its release does not report it. */
+  static Instant readTime(ChainFsClient client) throws IOException {
+    long timeMillis = client.getAdmin().getClusterSummary().getTimeMillis();
     return timeMillis == 0 ? Instant.now() : Instant.ofEpochMilli(timeMillis);
   }
 
@@ -71,10 +82,22 @@ final class DestinationState {
     if (cachedPolicies.size() > MAX_CACHED_POLICY_COUNT) {
       cachedPolicies.clear();
     }
-    return !original.open()
-        && exceedsAge(original, findPolicy(path.getParent(), cachedPolicies), Instant.now())
-        && exceedsAge(
-            original, findPolicy(path.getParent(), new ConcurrentHashMap<>()), readTime());
+    if (original.open()
+        || !exceedsAge(original, findPolicy(path.getParent(), cachedPolicies), Instant.now())) {
+      return false;
+    }
+    Optional<RetentionPolicy> policy = findPolicy(path.getParent(), new ConcurrentHashMap<>());
+    Instant time = readTime();
+    if (!exceedsAge(original, policy, time)) {
+      return false;
+    }
+    Instant sourceTime = sourceClock.readTime();
+    if (!exceedsAge(original, policy, sourceTime.plus(MAX_CLOCK_OFFSET))) {
+      throw new IOException(
+          "cannot copy %s: the destination's retention policy would expire it at once, because the source's clock is %d s behind the destination's"
+              .formatted(path, Duration.between(sourceTime, time).toSeconds()));
+    }
+    return true;
   }
 
   private static boolean exceedsAge(

@@ -64,7 +64,7 @@ final class DirectoryRollback {
         && (parent.path().equals(root.path()) || linksByDirectoryId.containsKey(parent.fileId()))
         && directory != null
         && directory.fileId() == directoryId) {
-      new Destination(root.client()).renameEntry(directory, savedPath);
+      new Destination(context.destinationRoot()).renameEntry(directory, savedPath);
       linksByDirectoryId.put(directoryId, new Link(parent.fileId(), savedPath.getName()));
       context.report().recordChange(SyncReport.Change.RENAME, savedPath);
     }

@@ -99,7 +99,7 @@ final class EntrySync {
     this.job = job;
     options = context.options();
     history = context.history();
-    destination = new Destination(context.destinationRoot().client());
+    destination = new Destination(context.destinationRoot());
     renames = new RenameSync(context, destination, job);
     sourcePath = context.sourceRoot().resolve(job.path());
     copyPath = context.destinationRoot().resolve(job.path());

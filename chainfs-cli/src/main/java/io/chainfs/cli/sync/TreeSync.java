@@ -80,7 +80,8 @@ class TreeSync implements Closeable {
     this.errorReporter = errorReporter;
     scheduler = new JobScheduler(this::runJob, errorReporter, options.follow);
     logs = new OpenLogs(scheduler::submit);
-    destinationState = new DestinationState(destinationRoot);
+    destinationState =
+        new DestinationState(destinationRoot, () -> DestinationState.readTime(sourceRoot.client()));
   }
 
   /** Copies every entry that exists for the whole call, also if it is renamed meanwhile. */
@@ -259,7 +260,7 @@ class TreeSync implements Closeable {
   /** Records the history before any job runs, so that every later sync notices a restore. */
   private void claimDestination(SourceHistory history) throws IOException {
     ChainFsClient client = destinationRoot.client();
-    Destination destination = new Destination(client);
+    Destination destination = new Destination(destinationRoot);
     if (destinationRoot.findStatus().isEmpty()) {
       if (options.dryRun) {
         return;

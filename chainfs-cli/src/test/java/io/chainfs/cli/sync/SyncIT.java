@@ -2,8 +2,10 @@ package io.chainfs.cli.sync;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.chainfs.cli.client.RemotePath;
 import io.chainfs.cli.testing.CommandRunner.Execution;
 import io.chainfs.cli.testing.CommandRunner.Result;
 import io.chainfs.client.ChainFsInputStream;
@@ -406,6 +408,41 @@ class SyncIT extends SyncTestBase {
     source.delete(root + "/read-only", true);
     runSync(options);
     assertThat(mirror.listDirectory(root)).isEmpty();
+  }
+
+  @Test
+  void changesNoModeOutsideTheDestination() throws IOException {
+    writeFile(source, "file", "content");
+    mirror.createDirectories(root, 0555);
+    mirror.setOwner(root, "user", null);
+
+    Result result =
+        runner.runCommand(
+            "sync",
+            sourceUri,
+            mirrorUri + "/copy",
+            "--no-owner",
+            "--set=clusters.mirror.tls.directory=" + issueUserCertificate(MIRROR));
+
+    assertThat(mirror.getStatus(root).mode()).isEqualTo(0555);
+    assertThat(result.errorOutput()).contains("permission denied");
+  }
+
+  @Test
+  void fileThatOnlyTheClockOfTheSourceMakesOldIsAnError() throws IOException {
+    Instant sourceTime = Instant.now().minus(Duration.ofHours(2));
+    writeFile(source, "file", "new");
+    source.setTimes(root + "/file", sourceTime, null);
+    FileStatus original = source.getStatus(root + "/file");
+    mirror.createDirectories(root);
+    mirror.setRetention(root, new RetentionPolicy(Duration.ofHours(1), /* skipTrash= */ false));
+    RemotePath destination = new RemotePath(mirror, root);
+    RemotePath copy = destination.resolve("file");
+
+    assertThat(new DestinationState(destination, Instant::now).isExpired(copy, original)).isTrue();
+    assertThatThrownBy(
+            () -> new DestinationState(destination, () -> sourceTime).isExpired(copy, original))
+        .hasMessageContaining("the source's clock is");
   }
 
   @Test

@@ -147,7 +147,9 @@ public final class MetadataRestore implements MemberFormatter.Restorer {
           sourceDirectory
               + " was never complete: it holds no log entry; restore from another member or from a backup");
     }
-    RestoreSurvey.Result survey = surveyNodes(state, source.clusterId());
+    RestoreSurvey answers = surveyNodes(state, source.clusterId());
+    long medianTimeMillis = answers.getMedianTimeMillis(System.currentTimeMillis());
+    RestoreSurvey.Result survey = answers.createResult(getFloorIncrement(medianTimeMillis));
     StateSummary summary = state.getSummary();
     report =
         new Report(
@@ -175,6 +177,7 @@ public final class MetadataRestore implements MemberFormatter.Restorer {
         survey.sourceOutdated(),
         ByteString.copyFrom(tokenKey),
         System.currentTimeMillis());
+    RestorePreparation.advanceSlewedTime(store, medianTimeMillis);
     RestorePreparation.addRevocations(store, survey.revokedCertificateIds());
     return ClusterIdentity.getUuid(summary);
   }
@@ -188,8 +191,7 @@ public final class MetadataRestore implements MemberFormatter.Restorer {
         .toList();
   }
 
-  private RestoreSurvey.Result surveyNodes(MetadataState state, String clusterId)
-      throws IOException {
+  private RestoreSurvey surveyNodes(MetadataState state, String clusterId) throws IOException {
     if (nodeList == null) {
       throw new MissingNodeListException(
           state.getNodes().stream().map(NodeRecord::getAddress).distinct().sorted().toList());
@@ -202,8 +204,7 @@ public final class MetadataRestore implements MemberFormatter.Restorer {
       Tasks.await(
           Tasks.startCall(network.getEventLoop(), () -> survey.queryNodes(new RpcClient(network))));
     }
-    return survey.createResult(
-        getFloorIncrement(survey.getMedianTimeMillis(System.currentTimeMillis())));
+    return survey;
   }
 
   /**

@@ -100,6 +100,19 @@ public final class RestorePreparation {
     tables.records.flush(store, store.getAppliedIndex());
   }
 
+  /**
+   * Follows {@link #prepareStore}. The slewed clock would otherwise lag by the age of the source.
+   *
+   * @param timeMillis a time that the clocks of several machines confirm
+   */
+  public static void advanceSlewedTime(KeyValueStore store, long timeMillis) {
+    Tables tables = new Tables(store, 0);
+    tables.counters.setSlewedTime(
+        Math.max(timeMillis, tables.counters.getSummary().getSlewedTimeMillis()));
+    tables.counters.storeSummary();
+    tables.records.flush(store, store.getAppliedIndex());
+  }
+
   private static void dropCopyTargets(Tables tables) {
     for (int priority = 0; priority < Limits.REPLICA_COUNT; priority++) {
       for (long blockId : tables.repairs.listBlockIds(priority, 0, Integer.MAX_VALUE)) {

@@ -72,6 +72,19 @@ class RetentionClockTest {
     assertExpiryAfter(MAX_AGE);
   }
 
+  @Test
+  void restoreOfAnOldBackupDoesNotDelayTheExpiryOfLaterFilesWithExplicitTimes() {
+    setRetention(/* skipTrash= */ true);
+    fixture.timeMillis += Duration.ofDays(7).toMillis();
+    fixture.restoreState(/* floor= */ 1_000_000);
+    RestorePreparation.advanceSlewedTime(fixture.store, fixture.timeMillis);
+    fixture.reloadState();
+    writeFile();
+    setModificationTime(fixture.timeMillis);
+
+    assertExpiryAfter(MAX_AGE);
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void backdatedFileExpiresByItsModificationTime(boolean skipTrash) {

@@ -122,6 +122,25 @@ class OperatorReportScenarioTest extends Scenario {
         .returns(0, BlockProblem::getLiveReplicaCount);
   }
 
+  @Test
+  void quarantineNamesTheNodesThatWereNotListedSinceARestore() {
+    InMemoryKeyValueStore backup = backUpClosedFile();
+    StorageHost host = file.locateChain().get(0);
+    cluster.restoreMetadata(backup);
+    host.pause();
+    simulation.runFor(REPAIR_DURATION);
+    ListQuarantineRequest request = ListQuarantineRequest.getDefaultInstance();
+
+    assertThat(callLeader(AdminMethods.LIST_QUARANTINE, request).getUnlistedNodesList())
+        .singleElement()
+        .asString()
+        .contains(host.getAddress());
+
+    host.resume();
+    simulation.runFor(REPAIR_DURATION);
+    assertThat(callLeader(AdminMethods.LIST_QUARANTINE, request).getUnlistedNodesList()).isEmpty();
+  }
+
   private InMemoryKeyValueStore backUpClosedFile() {
     file.writeAndFlush(1000);
     file.closeAndVerify();

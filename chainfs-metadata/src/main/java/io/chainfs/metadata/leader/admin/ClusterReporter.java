@@ -93,6 +93,7 @@ public final class ClusterReporter {
         .setBlockCount(view.getSummary().getBlockCount())
         .setSnapshotCount(view.getSummary().getSnapshotCount())
         .setSnapshotBytes(view.getSummary().getSnapshotBytes())
+        .setSnapshotsUnchecked(view.getSummary().getSnapshotCount() > 0)
         .setOpenFileCount(view.getOpenFiles().size())
         .setUnreadyStandbyCount(standbys.countUnreadyBlocks())
         .setRepairBacklog(view.getRepairBacklog())

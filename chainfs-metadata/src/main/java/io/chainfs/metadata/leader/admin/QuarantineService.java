@@ -131,6 +131,9 @@ public final class QuarantineService {
     long startStorageId = request.hasStartAfter() ? startAfter.getStorageId() : Long.MIN_VALUE;
     StateSummary summary = view.getSummary();
     ListQuarantineResponse.Builder response = ListQuarantineResponse.newBuilder();
+    if (!request.hasStartAfter()) {
+      streamUnlistedNodes().forEach(response::addUnlistedNodes);
+    }
     for (NodeRecord node : view.getNodes()) {
       long storageId = node.getStorageId();
       if (storageId < startStorageId || node.getQuarantinedReplicaCount() == 0) {
@@ -174,19 +177,24 @@ public final class QuarantineService {
     return CompletableFuture.completedFuture(null);
   }
 
+  private Stream<String> streamUnlistedNodes() {
+    return registry.getNodes().stream()
+        .filter(node -> node.getRecord().getRestoredReplicaId() != 0)
+        .filter(node -> !registry.isRetired(node.getRecord()))
+        .map(node -> node.getName());
+  }
+
   /** The first purge lets replicas expire, so its count must include those of every node. */
   private CompletableFuture<Void> checkRestoreComplete() {
     if (!view.getSummary().hasReversibleRestoreMillis()) {
       return CompletableFuture.completedFuture(null);
     }
     Stream<String> nodeProblems =
-        registry.getNodes().stream()
-            .filter(node -> node.getRecord().getRestoredReplicaId() != 0)
-            .filter(node -> !registry.isRetired(node.getRecord()))
+        streamUnlistedNodes()
             .map(
-                node ->
+                name ->
                     "the replicas of %s have not been listed since the restore; start that node, or run 'chainfs admin decommission'"
-                        .formatted(node.getName()));
+                        .formatted(name));
     Stream<String> fileProblems =
         view.getOpenFiles().values().stream()
             .filter(

@@ -247,10 +247,26 @@ public final class FileBlockReader {
           String.format(Locale.ROOT, "directoryId=%d is no longer at %s", directoryId, path));
     }
     return block ->
-        block.getSnapshotRootId() == 0
-            ? isReadableDescendant(caller, block.getFileId(), directoryId)
-            : !caller.getRestricted()
-                && tables.snapshots.listRootIds(directoryId).contains(block.getSnapshotRootId());
+        (block.getSnapshotRootId() == 0
+                && isReadableDescendant(caller, block.getFileId(), directoryId))
+            || (!caller.getRestricted()
+                && tables.snapshots.listRootIds(directoryId).contains(findSnapshotRootId(block)));
+  }
+
+  /**
+   * Returns the directory whose snapshots keep a block that has left the tree and the trash, or 0.
+   * The deletion of an open file or its directory takes effect only after the lease recovery.
+   */
+  private long findSnapshotRootId(BlockRecord block) {
+    if (block.getSnapshotRootId() != 0 || tables.snapshots.getRoots().isEmpty()) {
+      return block.getSnapshotRootId();
+    }
+    ResolvedPath file = tables.namespace.findPath(block.getFileId());
+    return (file != null
+            && file.isInTrash()
+            && file.entries().get(1).name().startsWith(DirectoryEntry.DELETED_NAME_PREFIX))
+        ? tables.snapshots.findScope(block.getFileId()).getRootId()
+        : 0;
   }
 
   private boolean isReadableDescendant(Caller caller, long fileId, long directoryId) {

@@ -64,6 +64,7 @@ public final class UsageReader {
                     + usage.getUploadBytes())
             .setTrashBytes(usage.getTrashBytes())
             .setSnapshotBytes(snapshots.sumRetainedBytes(inode.getFileId()))
+            .setHasSnapshots(!tables.snapshots.listRootIds(inode.getFileId()).isEmpty())
             .setInternalMoveCount(usage.getInternalMoveCount())
             .setInternalConcatCount(usage.getInternalConcatCount())
             .setArrivalCount(usage.getArrivalCount())
