@@ -30,9 +30,11 @@ final class SharedReadBuffer {
   }
 
   void release() {
-    if (buffer != null) {
-      buffer.release();
-      buffer = null;
+    // Freeing a pooled buffer allocates, so it can fail after the last reference is gone.
+    ByteBuf released = buffer;
+    buffer = null;
+    if (released != null) {
+      released.release();
     }
   }
 }

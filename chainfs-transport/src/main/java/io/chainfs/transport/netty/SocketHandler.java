@@ -75,6 +75,7 @@ final class SocketHandler extends ChannelInboundHandlerAdapter
 
   private boolean receivedFrame;
   private boolean failed;
+  private @Nullable Throwable unhandledError;
 
   SocketHandler(Channel channel, NettyConnection connection) {
     this.channel = channel;
@@ -282,12 +283,28 @@ final class SocketHandler extends ChannelInboundHandlerAdapter
 
   @Override
   public void channelReadComplete(ChannelHandlerContext context) {
+    if (unhandledError != null) {
+      exceptionCaught(context, unhandledError);
+    }
     connection.getEventLoop().finishRead();
   }
 
+  /**
+   * Throws no {@link OutOfMemoryError}. Netty would fail to log it, and then release the input of
+   * {@link #channelRead} a second time, which is the loop's shared buffer.
+   */
   @Override
   public void exceptionCaught(ChannelHandlerContext context, Throwable error) {
     failed = true;
+    try {
+      unhandledError = null;
+      handleError(error);
+    } catch (OutOfMemoryError e) {
+      unhandledError = error;
+    }
+  }
+
+  private void handleError(Throwable error) {
     // A peer that closes with unread input resets the connection.
     boolean earlyReset =
         !receivedFrame && String.valueOf(error.getMessage()).contains("Connection reset");
