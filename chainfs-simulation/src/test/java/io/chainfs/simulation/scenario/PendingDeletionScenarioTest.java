@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.chainfs.client.AsyncClient;
 import io.chainfs.client.LengthMode;
 import io.chainfs.simulation.cluster.ClusterOptions;
+import io.chainfs.testing.ExpectedFailure;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
@@ -34,5 +35,23 @@ class PendingDeletionScenarioTest extends Scenario {
     simulation.await(delete);
 
     assertThat(answered).as("usage of the root was answered").isTrue();
+  }
+
+  @Test
+  @ExpectedFailure("usage of the root")
+  void failureBetweenTheCommitAndTheFenceBlocksNoOtherCall() {
+    AsyncClient client = cluster.getDefaultClient().getClient();
+    file.writeAndFlush(100);
+    var chain = file.locateChain();
+    client.delete(file.getPath(), /* recursive= */ false);
+    awaitUnfencedDeletion();
+    for (var member : chain) {
+      cluster.getMetadataHosts().forEach(host -> network.block(host.getName(), member.getName()));
+    }
+
+    CompletableFuture<?> usage = client.getUsage("/");
+    simulation.runFor(Duration.ofSeconds(10));
+
+    assertThat(usage).as("usage of the root").isDone();
   }
 }
