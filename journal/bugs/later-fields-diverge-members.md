@@ -6,3 +6,8 @@
 - **Fix.** Below level 6, every member clears those fields before it applies a command (`FeatureLevel.omitLaterFields`). A new field of a request that enters the log needs a line there.
 - **Test.** `LaterFieldsTest`.
 - **Limit.** Under a leader of 0.5.0, such a deletion is permanent, as it was in that release.
+
+## The old leader confirmed a private ACL
+
+The same tester got status 200 and mode 0644 for `PutObject` with the ACL `private`, because only a new leader refused `access_limit`. The gateway now checks the level itself, also for copies of private files.
+This has no test in CI, which cannot run a leader of 0.5.0.

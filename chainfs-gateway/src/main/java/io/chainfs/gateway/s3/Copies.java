@@ -111,10 +111,11 @@ record Copies(S3Call call, SlowResponse response) {
   }
 
   /** A limit that the change already has is that of a private ACL, which is the strictest. */
-  private static void limitAccess(ChangeObjectRequest.Builder change, FileInfo source) {
+  private void limitAccess(ChangeObjectRequest.Builder change, FileInfo source) throws IOException {
     if (!change.hasAccessLimit()
         && (source.getMode() & PUBLIC_READING_MODE) != PUBLIC_READING_MODE) {
-      change.setAccessLimit(
+      call.setAccessLimit(
+          change,
           AccessLimit.newBuilder()
               .setMode(source.getMode())
               .setOwner(source.getOwner())

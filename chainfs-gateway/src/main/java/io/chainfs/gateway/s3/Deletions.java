@@ -96,7 +96,7 @@ record Deletions(S3Call call) {
     return ordered.subList(start, end);
   }
 
-  private List<ChangeObjectRequest> parseChanges(XmlElement root) throws S3Exception {
+  private List<ChangeObjectRequest> parseChanges(XmlElement root) throws IOException {
     root.checkChildren(Set.of("Object", "Quiet"));
     List<ChangeObjectRequest> changes = new ArrayList<>();
     for (XmlElement object : root.children()) {

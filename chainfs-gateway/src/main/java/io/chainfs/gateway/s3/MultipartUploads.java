@@ -71,7 +71,7 @@ record MultipartUploads(S3Call call) {
     return writes.publishBody(file, change, /* describesObject= */ true);
   }
 
-  ChangeObjectRequest.Builder createPartChange() throws S3Exception {
+  ChangeObjectRequest.Builder createPartChange() throws IOException {
     return call.createChange(Change.PUT_PART)
         .setUploadId(getUploadId())
         .setPartNumber(call.exchange().getPartNumber());

@@ -33,6 +33,7 @@ record S3Call(
     Payload payload,
     Tasks.Action keyCheck,
     Executor executor) {
+  private static final int ACCESS_LIMIT_FEATURE_LEVEL = 6;
   private static final int PRIVATE_MODE = 0600;
 
   /** The delays before the retries of a change whose file has a lease add up to about a second. */
@@ -110,7 +111,7 @@ record S3Call(
   }
 
   /** Returns the change with the request's object and conditions. */
-  ChangeObjectRequest.Builder createChange(ChangeObjectRequest.Change type) throws S3Exception {
+  ChangeObjectRequest.Builder createChange(ChangeObjectRequest.Change type) throws IOException {
     ChangeObjectRequest.Builder change =
         ChangeObjectRequest.newBuilder().setChange(type).setName(exchange.getName());
     Optional<String> absentEtag = exchange.findHeader("if-none-match");
@@ -121,9 +122,16 @@ record S3Call(
     }
     expectedEtag.map(Conditions::unquoteEtag).ifPresent(change::setExpectedEtag);
     if (exchange.findHeader("x-amz-acl").orElse("").equals("private")) {
-      change.setAccessLimit(AccessLimit.newBuilder().setMode(PRIVATE_MODE).setOwner(user));
+      setAccessLimit(change, AccessLimit.newBuilder().setMode(PRIVATE_MODE).setOwner(user));
     }
     return change.setExpectAbsent(absentEtag.isPresent());
+  }
+
+  /** A leader of release 0.5.0 would ignore the limit instead of refusing it. */
+  void setAccessLimit(ChangeObjectRequest.Builder change, AccessLimit.Builder limit)
+      throws IOException {
+    client.checkFeatureLevel(ACCESS_LIMIT_FEATURE_LEVEL);
+    change.setAccessLimit(limit);
   }
 
   /** The sealed length of an open file lacks its flushed bytes. */
