@@ -6,3 +6,5 @@
 - **Second cause.** The script still failed, with `refCnt: 0` on every connection of one loop: its shared read buffer was freed. By the code, either its release failed halfway, or an error escaped `exceptionCaught` and Netty released it twice. Both are closed; only the first has a test.
 - **Tests.** `LoopReplacementTest`, `SharedReadBufferTest`.
 - **Limit.** The error can still cost a callback or a timer, so calls of that moment fail. A class whose initializer it hits stays unusable, as everywhere in Java.
+
+**On real processes,** the script's 30 rounds passed once, with its time limit doubled. The run before exceeded the 190 s on overloaded cores.

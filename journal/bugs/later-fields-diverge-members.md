@@ -11,3 +11,5 @@
 
 The same tester got status 200 and mode 0644 for `PutObject` with the ACL `private`, because only a new leader refused `access_limit`. The gateway now checks the level itself, also for copies of private files.
 This has no test in CI, which cannot run a leader of 0.5.0.
+
+Both of the tester's scripts exit 0, in one run each.
