@@ -15,6 +15,7 @@ import io.chainfs.protocol.message.ListReplicasResponse;
 import io.chainfs.protocol.message.NodeLoad;
 import io.chainfs.protocol.message.RegisterNodeRequest;
 import io.chainfs.protocol.message.ReplicaReport;
+import io.chainfs.protocol.message.SurveyNodeResponse;
 import io.chainfs.transport.Network;
 import io.chainfs.transport.rpc.MetadataChannel;
 import io.chainfs.transport.rpc.RpcClient;
@@ -131,6 +132,7 @@ final class SimulatedNode {
                     new ChainFsException(ErrorCode.UNAVAILABLE, "the node is not registered")));
     server.register(
         StorageMethods.GET_WITNESSED_HISTORY, (peer, request) -> completedFuture(witnessedHistory));
+    server.register(StorageMethods.SURVEY_NODE, (peer, request) -> completedFuture(surveyNode()));
     server.register(
         StorageMethods.LIST_REPLICAS, (peer, request) -> completedFuture(listReplicas(request)));
     server.register(
@@ -166,6 +168,9 @@ final class SimulatedNode {
             (response, error) -> {
               if (error == null) {
                 witnessedHistory = response.getAuthority();
+              } else if (ChainFsException.from(error).getCode() == ErrorCode.NOT_REGISTERED) {
+                registerNewBoot().whenComplete((result, registrationError) -> sendHeartbeat());
+                return;
               }
               Duration delay =
                   Duration.ofMillis(error == null ? response.getIntervalMillis() : 250);
@@ -182,6 +187,18 @@ final class SimulatedNode {
         .setAvailableBytes(CAPACITY_BYTES - usedBytes)
         .setReplicaCount(getReplicaCount())
         .setStreamCount(15)
+        .build();
+  }
+
+  /** Lists no replica, so a restored open file has no bytes. */
+  private SurveyNodeResponse surveyNode() {
+    return SurveyNodeResponse.newBuilder()
+        .setHistory(witnessedHistory)
+        .setAddress(registration.getAddress())
+        .setHost(registration.getHost())
+        .setRack(registration.getRack())
+        .setMaxIdentifier(addedReplicas.isEmpty() ? 0 : addedReplicas.lastKey())
+        .setTimeMillis(network.getEventLoop().currentTimeMillis())
         .build();
   }
 
