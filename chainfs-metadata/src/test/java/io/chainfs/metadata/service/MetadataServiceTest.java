@@ -331,6 +331,23 @@ class MetadataServiceTest {
   }
 
   @Test
+  void deletedTreeIsFreedInStepsThatDelayNoChainChange() {
+    for (int index = 0; index < 300; index++) {
+      commitBlock(simulation.await(createFile("/shared/project/" + index)), true);
+    }
+    deleteSharedTree(channel);
+
+    long[] blockCount = {300};
+    simulation.runUntil(
+        () -> {
+          long remainingCount = leader.context.getView().getSummary().getBlockCount();
+          assertThat(blockCount[0] - remainingCount).isLessThanOrEqualTo(16);
+          blockCount[0] = remainingCount;
+          return remainingCount == 0;
+        });
+  }
+
+  @Test
   void recursiveDeleteNeedsAccessToEveryDescendantDirectory() {
     callLeader(
         NamespaceMethods.CREATE_DIRECTORIES,

@@ -4,12 +4,16 @@ import io.chainfs.metadata.message.Command;
 import io.chainfs.metadata.service.context.LeaderContext;
 import io.chainfs.metadata.service.runtime.RequestClass;
 import io.chainfs.metadata.state.MetadataState;
+import io.chainfs.metadata.state.store.FeatureLevel;
 import io.chainfs.protocol.message.Empty;
 
 /** Proposes reclaim steps while deleted inodes remain. */
 public final class ReclaimDriver {
   static final Command RECLAIM =
       Command.newBuilder().setReclaim(Empty.getDefaultInstance()).build();
+
+  /** In a state that exceeds the caches, each object costs disk reads on the serving loop. */
+  private static final Command SMALL_RECLAIM = RECLAIM.toBuilder().setReclaimStepSize(32).build();
 
   private final LeaderContext context;
   private final MetadataState state;
@@ -24,8 +28,9 @@ public final class ReclaimDriver {
   public void continueReclaim() {
     if (!backgroundStepProposed && state.hasReclaimWork()) {
       backgroundStepProposed = true;
+      boolean small = FeatureLevel.of(context.getView().getSummary()).allowsSmallReclaimSteps();
       context
-          .propose(RECLAIM, RequestClass.BACKGROUND)
+          .propose(small ? SMALL_RECLAIM : RECLAIM, RequestClass.BACKGROUND)
           .whenComplete((result, error) -> backgroundStepProposed = false);
     }
   }

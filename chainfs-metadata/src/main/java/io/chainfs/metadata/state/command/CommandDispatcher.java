@@ -159,7 +159,7 @@ public final class CommandDispatcher {
       case SET_SNAPSHOT_SCHEDULE -> snapshots.setSchedule(caller, command.getSetSnapshotSchedule());
       case FINISH_DELETION -> tables.unfencedDeletions.removeDeletion(command.getFinishDeletion());
       case COUNT_USAGE -> tables.usage.runScanStep();
-      case RECLAIM -> reclaimer.runStep();
+      case RECLAIM -> reclaimer.runStep(command.getReclaimStepSize());
       case START_RECOVERY ->
           result.mergeFrom(recovery.startRecovery(caller, command.getStartRecovery(), timeMillis));
       case ADD_RECOVERY_TARGETS ->

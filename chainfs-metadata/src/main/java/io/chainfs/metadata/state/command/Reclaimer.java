@@ -123,7 +123,9 @@ public final class Reclaimer {
     tables.revokedBlocks.addBlocks(deletedFileId, committedBlocks);
   }
 
-  public void runStep() {
+  /** A {@code requestedSize} of 0 selects {@link #STEP_SIZE}. */
+  public void runStep(int requestedSize) {
+    int stepSize = requestedSize == 0 ? STEP_SIZE : requestedSize;
     OpenFileTree tree = tables.leases.getTree();
     if (tree.hasDeletedFiles()) {
       revokeLeases(tree.getFirstUnlinkedInodeId());
@@ -131,16 +133,16 @@ public final class Reclaimer {
     }
     deferredFileIds.stream()
         .filter(this::canRelease)
-        .limit(STEP_SIZE / MAX_INLINE_BLOCKS)
+        .limit(stepSize / MAX_INLINE_BLOCKS)
         .toList()
         .forEach(this::releaseDeferredInode);
     if (tree.hasDeletedFiles()) {
       return;
     }
     if (tables.snapshots.hasDeletedSnapshots()) {
-      tables.snapshotItems.releaseItems(STEP_SIZE, tables.blocks::removeBlock);
+      tables.snapshotItems.releaseItems(stepSize, tables.blocks::removeBlock);
     }
-    for (int budget = STEP_SIZE; budget > 0 && tasks.getSize() > 0; ) {
+    for (int budget = stepSize; budget > 0 && tasks.getSize() > 0; ) {
       ReclaimTask task = requireNonNull(tasks.getFirst());
       budget -=
           task.getInode().getDirectory()

@@ -336,6 +336,10 @@ public enum FeatureLevel {
     return isAtLeast(LEVEL_5);
   }
 
+  public boolean allowsSmallReclaimSteps() {
+    return isAtLeast(LEVEL_6);
+  }
+
   /** A standby can stay while its successor copies the block. */
   public boolean allowsStandbySuccessors() {
     return isAtLeast(LEVEL_6);
