@@ -23,4 +23,4 @@ With these changes, `.ci/run` took 61 minutes on df6ebda8, beside other work on 
 The 8 cores are busy for most of that time. `GroupOperationsTest` leaves them idle for about three minutes.
 
 On d8666993, two [other](bugs/explanation-omits-paused-node.md) [tests](bugs/faults-end-before-workload-starts.md) failed, while the simulator's eight threads shared the cores with four clusters for 22 minutes.
-The simulator now runs after the real-process tests. A lower priority was not tried, because its tests have timeouts in real time.
+The simulator now runs before the real-process tests. A lower priority was not tried, because its tests have timeouts in real time.
