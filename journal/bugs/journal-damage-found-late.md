@@ -32,3 +32,6 @@
 - **Rejected by reasoning.** Keeping the extents until the leader deletes the replica: one block without a repair target would pin segments for good.
 - **Tests.** `rewriteKeepsTheIntactChunksOfADamagedReplica` and `relocationKeepsTheIntactChunksOfADamagedReplica` failed before.
 - **Limits.** A damaged record header also costs the earlier records of its extent, up to 256 KiB. An open replica whose partial last chunk is damaged still drops that chunk when it is relocated.
+
+A model tester then lost a node's open replicas with one zeroed page: outlines began only after the registration, so the first batches of each start had none.
+A store whose format is raised now has them from its start, and any other takes a checkpoint when they begin. `batchesHaveOutlinesFromTheStartOfARaisedStore` and `batchesWithoutOutlinesLeaveTheReplayRange` failed without that.

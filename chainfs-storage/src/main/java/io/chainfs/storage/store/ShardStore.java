@@ -354,6 +354,10 @@ final class ShardStore implements ReplicaStore, SegmentedLog.Listener, StoredRep
 
   @Override
   public void enableBatchOutlines() {
+    if (started && !log.areOutlinesEnabled()) {
+      // Removes the batches without an outline from the replay.
+      checkpointer.requestCheckpoint();
+    }
     log.enableOutlines();
   }
 

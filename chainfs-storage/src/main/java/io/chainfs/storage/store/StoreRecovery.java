@@ -227,6 +227,9 @@ final class StoreRecovery {
                           createDiskCloser(environment, closedShardCount, shardCount));
                   reconciler.restoreReplicas(
                       shard.getStore().getLifecycle(), volumes.listVolumes());
+                  if (isFormatRaised()) {
+                    shard.getStore().enableBatchOutlines();
+                  }
                   return shard
                       .getStore()
                       .commitRestoredState(

@@ -136,12 +136,27 @@ class JournalDamageTest {
   void openReplicaOutlastsALostBatchOfAnotherReplica() throws ChainFsException {
     enableBatchOutlines();
     writeReplicas();
-    fixture.losePower();
-    fixture.zeroPageOfLoggedBytes(1, 6000);
-    fixture.openStore();
 
-    fixture.assertIntact(2, REPLICA_BYTES);
-    assertThat(fixture.store.isJournalLost()).isFalse();
+    assertLostBatchSparesOpenReplica();
+  }
+
+  @Test
+  void batchesHaveOutlinesFromTheStartOfARaisedStore() throws ChainFsException {
+    enableBatchOutlines();
+    fixture.losePower();
+    fixture.openStore();
+    writeReplicas();
+
+    assertLostBatchSparesOpenReplica();
+  }
+
+  @Test
+  void batchesWithoutOutlinesLeaveTheReplayRange() throws ChainFsException {
+    writeReplicas();
+    fixture.store.enableBatchOutlines();
+    fixture.simulation.runFor(Duration.ofSeconds(1));
+
+    assertLostBatchSparesOpenReplica();
   }
 
   @Test
@@ -353,6 +368,15 @@ class JournalDamageTest {
     fixture.settings.put("storage.cache.size", "16MiB");
     fixture.settings.put("storage.rewrite.delay", "1h");
     return fixture.startStore();
+  }
+
+  private void assertLostBatchSparesOpenReplica() throws ChainFsException {
+    fixture.losePower();
+    fixture.zeroPageOfLoggedBytes(1, 6000);
+    fixture.openStore();
+
+    fixture.assertIntact(2, REPLICA_BYTES);
+    assertThat(fixture.store.isJournalLost()).isFalse();
   }
 
   private void enableBatchOutlines() {
