@@ -19,6 +19,7 @@ import io.chainfs.client.RangeChecksums;
 import io.chainfs.client.RetentionPolicy;
 import io.chainfs.protocol.message.ChangeObjectRequest;
 import io.chainfs.protocol.message.ObjectName;
+import io.chainfs.testing.ExpectedFailure;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
@@ -343,6 +344,23 @@ class SyncIT extends SyncTestBase {
     assertThat(describeTree(mirror, root))
         .as("the copy that holds the quota")
         .doesNotContainKey("/removed");
+  }
+
+  @Test
+  @ExpectedFailure("the unfinished copy")
+  void movesAnUnfinishedFirstCopyOfARenamedFile() throws IOException {
+    writeFile(source, "old", "longer than the quota");
+    mirror.createDirectories(root);
+    mirror.setQuota(root, new Quota(/* maxBytes= */ 5L, /* maxEntries= */ null));
+    assertThat(runner.runCommand(createArguments()).errorOutput()).contains("quota");
+    long copyId = mirror.getStatus(root + "/old").fileId();
+    source.rename(root + "/old", root + "/new");
+
+    assertThat(runner.runCommand(createArguments("--delete")).errorOutput()).contains("quota");
+
+    assertThat(mirror.listDirectory(root))
+        .as("the unfinished copy")
+        .anyMatch(copy -> copy.fileId() == copyId);
   }
 
   @Test
