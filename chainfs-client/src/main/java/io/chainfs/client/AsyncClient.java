@@ -29,6 +29,7 @@ import io.chainfs.protocol.message.ListObjectsRequest;
 import io.chainfs.protocol.message.LocatedBlock;
 import io.chainfs.protocol.message.OpenWriterResponse;
 import io.chainfs.protocol.message.PathCondition;
+import io.chainfs.protocol.message.PathRequest;
 import io.chainfs.protocol.message.PublishRequest;
 import io.chainfs.protocol.message.PurgeTrashRequest;
 import io.chainfs.protocol.message.PurgeTrashResponse;
@@ -238,7 +239,11 @@ public final class AsyncClient {
   }
 
   public CompletableFuture<FileStatus> getStatus(String path, LengthMode lengthMode) {
-    return statusReader.getStatus(path, lengthMode);
+    return getStatus(PathRequest.newBuilder().setPath(path).build(), lengthMode);
+  }
+
+  CompletableFuture<FileStatus> getStatus(PathRequest request, LengthMode lengthMode) {
+    return statusReader.getStatus(request, lengthMode);
   }
 
   public CompletableFuture<DirectoryPage> listDirectory(

@@ -11,6 +11,7 @@ import io.chainfs.protocol.message.ErrorCode;
 import io.chainfs.protocol.message.FileInfo;
 import io.chainfs.protocol.message.ListDirectoryResponse;
 import io.chainfs.protocol.message.ListObjectsRequest;
+import io.chainfs.protocol.message.PathCondition;
 import io.chainfs.protocol.message.PathRequest;
 import io.chainfs.protocol.message.TrashSelection;
 import io.chainfs.protocol.message.WatchRequest;
@@ -75,6 +76,21 @@ public final class ChainFsObjects {
         .getEntriesList()
         .stream()
         .anyMatch(entry -> (path + "/").startsWith(entry.getPath() + "/"));
+  }
+
+  /**
+   * Like {@link ChainFsClient#getStatus}, but fails with {@code PRECONDITION_FAILED} unless {@code
+   * parentPath} has {@code parentId} at the same time. A leader of release 0.5.0 omits that check.
+   */
+  public FileStatus getChildStatus(
+      String parentPath, long parentId, String name, LengthMode lengthMode) throws IOException {
+    PathRequest request =
+        PathRequest.newBuilder()
+            .setPath(parentPath + "/" + name)
+            .setParent(PathCondition.newBuilder().setPath(parentPath).setFileId(parentId))
+            .build();
+    PathArguments.checkEncoding(request.getPath());
+    return LoopCalls.callCancelable(client, scope -> scope.getStatus(request, lengthMode));
   }
 
   /** Like {@link ChainFsClient#watch}, with {@link WatchEvent.Type#PERMISSIONS}. */

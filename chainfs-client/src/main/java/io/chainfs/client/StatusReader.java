@@ -63,8 +63,8 @@ final class StatusReader {
     this.readSession = readSession;
   }
 
-  CompletableFuture<FileStatus> getStatus(String path, LengthMode lengthMode) {
-    return readStatus(path, lengthMode, new HashMap<>(), client.getEventLoop().nanoTime());
+  CompletableFuture<FileStatus> getStatus(PathRequest request, LengthMode lengthMode) {
+    return readStatus(request, lengthMode, new HashMap<>(), client.getEventLoop().nanoTime());
   }
 
   CompletableFuture<DirectoryPage> listDirectory(
@@ -112,12 +112,12 @@ final class StatusReader {
   }
 
   private CompletableFuture<FileStatus> readStatus(
-      String path,
+      PathRequest request,
       LengthMode lengthMode,
       Map<FileVersion, ResolvedLength> lengths,
       long startNanos) {
     return client
-        .call(NamespaceMethods.GET_STATUS, PathRequest.newBuilder().setPath(path).build())
+        .call(NamespaceMethods.GET_STATUS, request)
         .thenCompose(
             file ->
                 resolveLengths(List.of(file), lengthMode, readSession::resolveLength, lengths)
@@ -126,9 +126,9 @@ final class StatusReader {
                             complete
                                 ? completedFuture(createStatus(file.getPath(), file, lengths))
                                 : readSession.repeatQuery(
-                                    path,
+                                    request.getPath(),
                                     startNanos,
-                                    () -> readStatus(path, lengthMode, lengths, startNanos))));
+                                    () -> readStatus(request, lengthMode, lengths, startNanos))));
   }
 
   private CompletableFuture<Optional<DirectoryUsage>> readUsage(

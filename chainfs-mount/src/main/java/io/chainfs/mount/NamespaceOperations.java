@@ -190,8 +190,8 @@ record NamespaceOperations(
         resolver.runAtPath(
             location.parent(),
             directory ->
-                client.getStatus(
-                    NodeTable.joinPath(directory.path(), location.name()), LengthMode.SEALED));
+                resolver.getChildStatus(
+                    location.parent(), directory.path(), location.name(), LengthMode.SEALED));
     return nodes.registerEntry(location, PathResolver.convertStatus(status), startNanos);
   }
 }

@@ -56,7 +56,8 @@ final class PathResolver {
    */
   record Entry(Attributes attributes, Node.@Nullable Location formerLocation) {}
 
-  private record OpenedFile(FileStatus status, FileHandle handle) {}
+  private record Child(
+      String parentPath, @Nullable FileStatus status, @Nullable FileHandle handle) {}
 
   private interface Attempt<T> {
     T run(List<String> paths) throws IOException;
@@ -120,23 +121,23 @@ final class PathResolver {
     Node.Location location = new Node.Location(parent, name);
     while (true) {
       long startNanos = System.nanoTime();
-      String parentPath = nodes.getPath(parent);
-      String path = NodeTable.joinPath(parentPath, name);
-      OpenedFile opened = replacedPaths.contains(path) ? findOpenedFile(path) : null;
-      FileStatus status = opened != null ? opened.status() : findStatus(path, LengthMode.FLUSHED);
+      Child child =
+          repeatAfterRenames(List.of(parent), paths -> readChild(parent, paths.get(0), name));
+      FileStatus status = child.status();
       Node known = status == null ? null : nodes.findNode(status.fileId());
-      // An entry that is where it was needs no confirmation of its parent.
+      // An open, and a leader of release 0.5.0, confirm no parent. An entry that is where it was
+      // needs no confirmation.
       if (parent.id == NodeTable.ROOT_ID
           || (known != null && location.equals(known.location))
-          || runAtPath(parent, FileStatus::path).equals(parentPath)) {
+          || runAtPath(parent, FileStatus::path).equals(child.parentPath())) {
         if (status == null) {
           throw new ErrnoException(Errno.ENOENT, "no such entry");
         }
         Attributes stored = convertStatus(client.resolveLength(status));
         Node.Location previous = known == null ? null : known.location;
         Node node = nodes.registerEntry(location, stored, startNanos);
-        if (opened != null) {
-          node.readerHandle = opened.handle();
+        if (child.handle() != null) {
+          node.readerHandle = child.handle();
         }
         boolean moved =
             status.directory()
@@ -162,16 +163,42 @@ final class PathResolver {
     replacedPaths.add(path);
   }
 
-  /** Returns null unless {@code path} has a readable file. */
-  private @Nullable OpenedFile findOpenedFile(String path) throws IOException {
-    try (ChainFsInputStream input = client.open(path)) {
-      return new OpenedFile(ChainFsObjects.getStatus(input), input.getHandle().withTrashAccess());
-    } catch (ChainFsException e) {
-      return switch (e.getCode()) {
-        case FILE_NOT_FOUND, NOT_A_DIRECTORY, IS_A_DIRECTORY, PERMISSION_DENIED -> null;
-        default -> throw e;
-      };
+  /** Fails unless {@code parentPath} has {@code parent} at the time of the status. */
+  FileStatus getChildStatus(Node parent, String parentPath, String name, LengthMode lengthMode)
+      throws IOException {
+    return parent.id == NodeTable.ROOT_ID
+        ? client.getStatus(NodeTable.joinPath(parentPath, name), lengthMode)
+        : client.getObjects().getChildStatus(parentPath, parent.id, name, lengthMode);
+  }
+
+  private Child readChild(Node parent, String parentPath, String name) throws IOException {
+    String path = NodeTable.joinPath(parentPath, name);
+    if (replacedPaths.contains(path)) {
+      try (ChainFsInputStream input = client.open(path)) {
+        return new Child(
+            parentPath, ChainFsObjects.getStatus(input), input.getHandle().withTrashAccess());
+      } catch (ChainFsException e) {
+        if (!isAbsence(e)
+            && e.getCode() != ErrorCode.IS_A_DIRECTORY
+            && e.getCode() != ErrorCode.PERMISSION_DENIED) {
+          throw e;
+        }
+      }
     }
+    try {
+      return new Child(
+          parentPath, getChildStatus(parent, parentPath, name, LengthMode.FLUSHED), null);
+    } catch (ChainFsException e) {
+      if (isAbsence(e)) {
+        return new Child(parentPath, null, null);
+      }
+      throw e;
+    }
+  }
+
+  private static boolean isAbsence(ChainFsException error) {
+    return error.getCode() == ErrorCode.FILE_NOT_FOUND
+        || error.getCode() == ErrorCode.NOT_A_DIRECTORY;
   }
 
   /** Returns attributes that cover every earlier flush, and every earlier write of this mount. */
@@ -260,7 +287,7 @@ final class PathResolver {
     try {
       return client.getStatus(path, lengthMode);
     } catch (ChainFsException e) {
-      if (e.getCode() == ErrorCode.FILE_NOT_FOUND || e.getCode() == ErrorCode.NOT_A_DIRECTORY) {
+      if (isAbsence(e)) {
         return null;
       }
       throw e;

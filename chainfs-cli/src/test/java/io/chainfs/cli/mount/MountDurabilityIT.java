@@ -22,8 +22,11 @@ import io.chainfs.testing.ExpectedFailure;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.channels.FileChannel;
+import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.SecureDirectoryStream;
+import java.nio.file.attribute.BasicFileAttributeView;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -190,6 +193,35 @@ class MountDurabilityIT {
     }
     for (FutureTask<Void> task : replacements) {
       task.get();
+    }
+  }
+
+  @Test
+  void fileIsNeverAbsentWhileItsDirectoryMovesAwayAndBack() throws Exception {
+    client.create(root + "/left/file").close();
+    try (var stream = Files.newDirectoryStream(directory.resolve("left"))) {
+      SecureDirectoryStream<Path> entries = (SecureDirectoryStream<Path>) stream;
+      BasicFileAttributeView file =
+          entries.getFileAttributeView(Path.of("file"), BasicFileAttributeView.class);
+      FutureTask<Void> renames =
+          new FutureTask<>(
+              () -> {
+                for (int round = 0; round < 100; round++) {
+                  client.rename(root + "/left", root + "/right");
+                  client.rename(root + "/right", root + "/left");
+                }
+                return null;
+              });
+      new Thread(renames).start();
+      while (!renames.isDone()) {
+        try {
+          file.readAttributes();
+        } catch (FileSystemException e) {
+          assertThat(e).hasMessageContaining("Stale");
+        }
+      }
+      renames.get();
+      assertThat(file.readAttributes().isRegularFile()).isTrue();
     }
   }
 

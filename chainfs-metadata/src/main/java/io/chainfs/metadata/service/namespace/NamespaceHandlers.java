@@ -206,7 +206,7 @@ public final class NamespaceHandlers {
     context.register(
         NamespaceMethods.GET_STATUS,
         (peer, request) ->
-            queryBatcher.submitQuery(() -> runQuery(reader::getStatus, peer, request.getPath())));
+            queryBatcher.submitQuery(() -> runQuery(reader::getConditionalStatus, peer, request)));
     context.register(
         NamespaceMethods.LIST_DIRECTORY,
         (peer, request) ->

@@ -21,10 +21,13 @@ import io.chainfs.metadata.state.namespace.SubtreeWalk;
 import io.chainfs.metadata.state.store.Arguments;
 import io.chainfs.protocol.ChainFsException;
 import io.chainfs.protocol.Limits;
+import io.chainfs.protocol.message.ErrorCode;
 import io.chainfs.protocol.message.FileInfo;
 import io.chainfs.protocol.message.ListDirectoryRequest;
 import io.chainfs.protocol.message.ListDirectoryResponse;
 import io.chainfs.protocol.message.ListTrashResponse;
+import io.chainfs.protocol.message.PathCondition;
+import io.chainfs.protocol.message.PathRequest;
 import io.chainfs.protocol.message.RenameRequest;
 import io.chainfs.protocol.message.TrashInfo;
 import io.chainfs.protocol.message.TrashSelection;
@@ -51,6 +54,28 @@ public final class NamespaceReader {
 
   public ConcatReader getConcats() {
     return new ConcatReader(tables, this);
+  }
+
+  public FileInfo getConditionalStatus(Caller caller, PathRequest request) throws ChainFsException {
+    PathCondition parent = request.getParent();
+    if (parent.hasFileId() && findFileId(caller, parent.getPath()) != parent.getFileId()) {
+      throw new ChainFsException(
+          ErrorCode.PRECONDITION_FAILED,
+          "fileId=" + parent.getFileId() + " is no longer at " + parent.getPath());
+    }
+    return getStatus(caller, request.getPath());
+  }
+
+  /** Returns 0 if {@code path} is absent. */
+  private long findFileId(Caller caller, String path) throws ChainFsException {
+    try {
+      return getStatus(caller, path).getFileId();
+    } catch (ChainFsException e) {
+      if (e.getCode() == ErrorCode.FILE_NOT_FOUND || e.getCode() == ErrorCode.NOT_A_DIRECTORY) {
+        return 0;
+      }
+      throw e;
+    }
   }
 
   public FileInfo getStatus(Caller caller, String path) throws ChainFsException {
