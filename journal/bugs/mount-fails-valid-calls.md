@@ -24,7 +24,7 @@ A quota that fills up between the two attempts still ends the lease.
 `OPEN` names the file of an earlier `LOOKUP`, only a signed handle reaches the trash, and the kernel repeats both once. After such a failure, the lookups of that path now open the file, which returns the status and a handle in one call.
 Doing so for every lookup would sign a handle and send a page of blocks for each `stat`. `MountDurabilityIT.openForReadingSucceedsBesideReplacements` failed before.
 
-An open for writing can still fail, because a file in the trash gets no lease. So can any open without a trash, where the file no longer exists.
+An open for writing can still fail, because a file in the trash gets no lease. So can any open if the replacement bypasses the trash, as those of WebHDFS, S3 and Java do; a model tester showed that.
 
 ## Directories were never evicted
 

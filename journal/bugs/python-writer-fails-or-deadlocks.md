@@ -28,3 +28,5 @@ Taking the lock after a timeout is unsafe, because its holder may continue at an
 - Only the loop removes flushes from their queue.
 
 The cost is one copy of the unacknowledged bytes at each close.
+
+A model tester then got a crash and a corrupt record on free-threaded Python 3.13, whose `bytearray` has no lock; 3.14 passed. `LogWriter` now refuses 3.13 without the GIL (`test_refuses_python_3_13_without_the_gil`).

@@ -5,6 +5,7 @@ import socket
 import subprocess
 import sys
 import threading
+import types
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, suppress
 
@@ -439,6 +440,13 @@ def test_reports_a_refusal_at_once(cluster, path):
     with pytest.raises(chainfs.ChainFsError) as refusal:
         LogWriter(cluster.urls, path)
     assert refusal.value.code == "IS_A_DIRECTORY"
+
+
+def test_refuses_python_3_13_without_the_gil(monkeypatch):
+    interpreter = types.SimpleNamespace(version_info=(3, 13), _is_gil_enabled=lambda: False)
+    monkeypatch.setattr("chainfs._writer.sys", interpreter)
+    with pytest.raises(RuntimeError, match="PYTHON_GIL=1"):
+        LogWriter("http://127.0.0.1:1", "/log", buffer_size=0)
 
 
 def test_gives_up_after_retry_timeout():

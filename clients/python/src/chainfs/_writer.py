@@ -1,6 +1,7 @@
 """The part of a `LogWriter` that its blocking and asyncio forms share."""
 
 import asyncio
+import sys
 from collections.abc import Sequence
 from typing import Unpack
 
@@ -22,6 +23,9 @@ class WriterBase:
         buffer_size: int = DEFAULT_BUFFER_SIZE,
         **options: Unpack[ConnectionOptions],
     ) -> None:
+        # LogFile needs atomic operations of bytearray, which has its own lock only from 3.14.
+        if sys.version_info < (3, 14) and not getattr(sys, "_is_gil_enabled", lambda: True)():
+            raise RuntimeError("without the GIL, LogWriter needs Python 3.14; set PYTHON_GIL=1")
         if buffer_size < 1:
             raise ValueError(f"buffer_size={buffer_size} must be positive")
         self._urls = urls if isinstance(urls, str) else list(urls)
