@@ -49,6 +49,7 @@ final class ChainMonitor {
   private long waitStartNanos;
   private boolean silent;
   private long silenceStartNanos;
+  private long silenceEndNanos;
   private @Nullable CopyProgress copyProgress;
 
   ChainMonitor(EventLoop loop, Pipeline pipeline, long prefixBytes) {
@@ -56,6 +57,7 @@ final class ChainMonitor {
     this.pipeline = pipeline;
     this.prefixBytes = prefixBytes;
     waitStartNanos = loop.nanoTime();
+    silenceEndNanos = waitStartNanos;
   }
 
   void startWait() {
@@ -82,6 +84,8 @@ final class ChainMonitor {
   void setSilent(boolean nowSilent) {
     if (nowSilent && !silent) {
       silenceStartNanos = loop.nanoTime() - SILENCE_DETECTION_NANOS;
+    } else if (silent && !nowSilent) {
+      silenceEndNanos = loop.nanoTime();
     }
     silent = nowSilent;
   }
@@ -232,10 +236,12 @@ final class ChainMonitor {
 
   /**
    * Returns how long the member may have been silent before a ping found it. Pings back off during
-   * a wait, and the final timeout includes that time.
+   * a wait in which they are answered, and the final timeout includes that time.
    */
   private long estimateUndetectedNanos() {
-    long earlierWaitNanos = silent ? Math.max(0, silenceStartNanos - waitStartNanos) : 0;
+    long answeredNanos =
+        Math.min(silenceStartNanos - waitStartNanos, silenceStartNanos - silenceEndNanos);
+    long earlierWaitNanos = silent ? Math.max(0, answeredNanos) : 0;
     return Math.min(ChainLink.MAX_PING_BACKOFF.toNanos(), earlierWaitNanos / 2);
   }
 
