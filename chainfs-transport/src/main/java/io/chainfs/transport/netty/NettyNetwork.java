@@ -98,7 +98,7 @@ final class NettyNetwork implements Network {
       return connection;
     }
     connection.setRenewalCheck(tls.createRenewalCheck());
-    NettyEventLoop handshakeLoop = transport.selectHandshakeLoop();
+    NettyEventLoop handshakeLoop = selectHandshakeLoop();
     NettyConnection setup =
         new NettyConnection(handshakeLoop, unused -> new SetupHandler(connection));
     connection.setSetupCanceler(() -> handshakeLoop.tryExecute(setup::close));
@@ -155,8 +155,12 @@ final class NettyNetwork implements Network {
         channel -> acceptChannel(channel, acceptors));
   }
 
+  private NettyEventLoop selectHandshakeLoop() {
+    return closeOnRenewal ? transport.getReservedHandshakeLoop() : transport.selectHandshakeLoop();
+  }
+
   private void acceptChannel(Channel channel, List<Acceptor> acceptors) {
-    NettyEventLoop loop = tls == null ? eventLoop : transport.selectHandshakeLoop();
+    NettyEventLoop loop = tls == null ? eventLoop : selectHandshakeLoop();
     channel
         .pipeline()
         .addLast(

@@ -129,7 +129,8 @@ public final class NettyTransport implements AutoCloseable {
 
   /**
    * Like {@link #createNetwork}, but its connections close when the certificate of this process is
-   * replaced. It thus stays connected only to peers that accept the current certificate.
+   * replaced. It thus stays connected only to peers that accept the current certificate. Its
+   * handshakes do not queue behind those of other networks.
    */
   public Network createReauthenticatingNetwork(Settings settings) {
     NettyNetwork network = createSharedNetwork(settings);
@@ -238,6 +239,11 @@ public final class NettyTransport implements AutoCloseable {
         handshakeLoops,
         Math.floorMod(nextHandshakeLoopIndex.getAndIncrement(), handshakeLoopCount),
         handshakeLoopFactory);
+  }
+
+  /** Returns a loop that {@link #selectHandshakeLoop} never selects. */
+  NettyEventLoop getReservedHandshakeLoop() {
+    return getRunningLoop(handshakeLoops, handshakeLoopCount, handshakeLoopFactory);
   }
 
   /** Returns the subject that new connections with {@code settings} present, if they use TLS. */

@@ -276,6 +276,24 @@ class MutualTlsTest {
   }
 
   @Test
+  void reauthenticatingNetworkWaitsForNoOtherHandshake() throws Exception {
+    Settings node = issueCertificate("CN=a,OU=node", authority);
+    Network network = fixture.getTransport().createReauthenticatingNetwork(node);
+    String address = LoopbackFixture.findFreeAddress();
+    network.listen(address, LoopbackFixture::createEchoHandler);
+    CompletableFuture<Void> release = new CompletableFuture<>();
+    try {
+      for (int index = 0; index < 4; index++) {
+        fixture.getTransport().selectHandshakeLoop().execute(release::join);
+      }
+
+      new RecordingPeer(network, address, TrafficClass.LOW_LATENCY).verifyEcho();
+    } finally {
+      release.complete(null);
+    }
+  }
+
+  @Test
   void renewalClosesOnlyTheConnectionsOfAReauthenticatingNetwork() throws Exception {
     Settings node = issueCertificate("CN=a,OU=node", authority);
     Settings remote = issueCertificate("CN=b,OU=node", authority);
