@@ -12,5 +12,5 @@
 **No bug: an administrator's key cannot abort another user's upload.** With TLS, every access key has the role of a user, and only its initiator may use an upload, as documented.
 An administrator can create a key for that user, or wait for `upload.retention`.
 
-**Remaining.** A model tester showed that a multipart upload between two parts has no staged file, so its directory is still removed. If another upload recreates that as public, the completion puts its file there.
-The untried repair restricts the file to its owner if a directory of `private_depths` exists and is no longer private. There is no test yet.
+A model tester then showed that a multipart upload between two parts has no staged file, so its directory is still removed. If another upload recreates that as public, the completion puts its file there.
+The completion now restricts the file to its owner if a directory of `private_depths` exists and is no longer private, which a deliberate `chmod` during the upload causes too. `completionInADirectoryThatIsNoLongerPrivateGivesAPrivateFile` failed before. The script was not rerun.

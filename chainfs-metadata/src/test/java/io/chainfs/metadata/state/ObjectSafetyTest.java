@@ -146,6 +146,22 @@ class ObjectSafetyTest {
     assertThat(directory.getFileId() != directoryId).isEqualTo(expectedRemoval);
   }
 
+  @ParameterizedTest
+  @CsvSource({"700, 644", "755, 600"})
+  void completionInADirectoryThatIsNoLongerPrivateGivesAPrivateFile(
+      String laterMode, String expectedMode) throws ChainFsException {
+    fixture.applyCommand(Commands.setAttributes("/bucket/a", "alice", "team", 0700));
+    ChangeObjectRequest.Builder completion = uploadParts(createLimit(0644, "", ""));
+    fixture.applyCommand(Commands.renamePath("/bucket/a", "/bucket/renamed", false));
+    fixture.applyCommand(Commands.createDirectories("/bucket/a"));
+    fixture.applyCommand(
+        Commands.setAttributes("/bucket/a", "alice", "team", Integer.parseInt(laterMode, 8)));
+
+    applyChange(completion);
+
+    assertThat(getStatus().getMode()).isEqualTo(Integer.parseInt(expectedMode, 8));
+  }
+
   @Test
   void newContentHasNoStaleHeaders() throws ChainFsException {
     OpenWriterResponse writer =

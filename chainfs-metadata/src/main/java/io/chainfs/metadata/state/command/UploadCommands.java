@@ -200,6 +200,13 @@ final class UploadCommands {
             ancestor,
             depth -> depth < privateDepth ? parentMode : 0700,
             timeMillis);
+    List<Integer> privateDepths = listPrivateDepths(object);
+    if (upload.getPrivateDepthsList().stream()
+        .anyMatch(
+            depth -> depth <= resolved.getExistingDepth() && !privateDepths.contains(depth))) {
+      // Another call may have created the directory again, with the default mode.
+      file = file.toBuilder().setMode(file.getMode() & 0700).build();
+    }
     if (upload.hasAccessLimit()) {
       file = AccessLimits.restrictFile(file, upload.getAccessLimit(), caller.getUser());
     }
