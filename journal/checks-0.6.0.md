@@ -70,3 +70,25 @@ A model that wrote none of them read every changed test from 3e688dd7 to df6ebda
 
 After the last change to elections, the tests of `metadata.log` and `metadata.server`, the changed tests, the static checks of their modules and the Python tests passed. No full run followed.
 The scripts of HANG-21 held on df6ebda8, and those of HANG-23 and 24 after that change. Those of HANG-20 were stopped after 330 s, without a result.
+
+## Testers of the changed mechanisms
+
+All shared 8 cores at load averages of 35 to 100, so none measured speed.
+
+| Part | Code | Minutes | Finds |
+|---|---|---|---|
+| Core, with recorded histories: TLS, power losses, partitions, disk faults, membership changes, the upgrade and its finalization | d8666993 | 60 | 1 loss |
+| Clients and connectors | d8666993 | 50 | 1 leak, 3 wrong answers |
+| Operators' tools | d8666993 | 60 | 2 losses, 1 leak |
+| The fixes of Raft and the state | ffd8b8c7 | 24 | 1 regression |
+| The fixes of storage and chains, with two recorded histories | ffd8b8c7 | 22 | 1 incomplete fix |
+| The fixes of the connectors and the mirror | ffd8b8c7 | 17 | 1 regression, 2 incomplete fixes, 1 older bug |
+
+Only the first tester's core checker was tested with planted violations; it found 26 of 26. The violations of W3 on df6ebda8 came from the earlier checker, which lacked two documented rules.
+One history gave 7 with it, and none with the [adapted one](programs/core-history-checker.patch).
+
+The last three found no loosened test up to ffd8b8c7, but did not read the changed tests of 9fdceea1 and e0b1d0f8. No tester has tried a later commit.
+That includes the revocations by heartbeat, `put` with inotify, the operators' reports, the lost hosts of a restore, the smaller deletion steps and the repairs of these testers' finds.
+The check of the level for private ACLs has a script but no test. The tests of the stored revocations, of `admin status` and of the memory budget were not seen to fail without their fixes.
+
+The scripts of HANG-22, 27 and 30 held once each after their fixes: one with 8,000 chains instead of its default, and one with a doubled time limit. Those of HANG-20, 26, 28 and 29 were not rerun.

@@ -21,4 +21,12 @@ The stalls that only the record of 0.5.0 admits are unexamined, apart from [an i
 - Once, a flush took 30 s during rolling kills on overloaded cores.
 - Hung reads on one disk mark the whole node as hung. A lease recovery may wait for replicas on a disk that was replaced without a restart.
 - A copy out of a private bucket gets no access limit. As with `cp`, only the file's own mode counts.
-- `core/run-core-load.py` reported 12 violations of W3 on df6ebda8. The five that it printed are extra `close` events. Its checker may predate the deferred `close` of suspended files; that is unresolved.
+- `cp -p` of an open log keeps an old time, so retention may expire the copy at once. Exchanging two directories may make a mount return the wrong file.
+- `RestoreGate.checkDecommission` may miss the same lost hosts as the [acceptances](bugs/acceptances-after-restore.md) did.
+- A damaged record header hides the earlier records of its extent, up to 256 KiB. With one node down, `fsck` once listed two corrupt replicas 20 s after a verification began.
+- A freeze during a stall, without a standby, may still take 1 s. The election backoff can reach 72 s with nine members. A leader change restarts a snapshot transfer.
+- Ratis has logged an `IllegalStateException` at two step-downs, without a visible effect. One starved run with slow syncs reached term 11.
+- A `decommission --wait` in a mixed cluster once stayed at one replica for 100 s, probably under a leader of 0.5.0.
+- `FileDeletionQueue` has no bound of its own, and nobody has measured its backlog. A `concat` or an atomic append can still make a snapshot retain blocks that it never contained.
+- A client that cannot store its revocations accepts a revoked server after a restart with an older list. The metric of missing blocks omits snapshots. Downtime of the whole group delays the expiry of files with explicit times.
+- `OverloadScenarioTest.greedyClientGetsTheSpareCapacityAndKeepsQueuesShort` is near its limit: one more byte per journal outline gave 14.4 ms against 13.7.
