@@ -9,6 +9,7 @@ import io.chainfs.transport.EventLoop;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.zip.CRC32C;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -40,11 +41,34 @@ public final class KnownNodes {
     try (DiskFile file = directory.open(FILE_NAME, Directory.Mode.READ)) {
       ByteBuffer content = ByteBuffer.allocate((int) Math.min(file.getSize(), MAX_FILE_BYTES));
       file.read(0, content);
-      return SurveyNodeResponse.parseFrom(content.array()).getKnownNodesList();
+      return decodeNodes(content.array());
     } catch (IOException error) {
       LOG.debug("Cannot read the known nodes", error);
       return List.of();
     }
+  }
+
+  /** Returns a CRC32C, followed by the message that it covers. */
+  static byte[] encodeNodes(List<ReplicaLocation> nodes) {
+    byte[] message = SurveyNodeResponse.newBuilder().addAllKnownNodes(nodes).build().toByteArray();
+    return ByteBuffer.allocate(Integer.BYTES + message.length)
+        .putInt(computeChecksum(ByteBuffer.wrap(message)))
+        .put(message)
+        .array();
+  }
+
+  static List<ReplicaLocation> decodeNodes(byte[] content) throws IOException {
+    ByteBuffer buffer = ByteBuffer.wrap(content);
+    if (content.length < Integer.BYTES || buffer.getInt() != computeChecksum(buffer.slice())) {
+      throw new IOException("the file \"" + FILE_NAME + "\" has a wrong checksum");
+    }
+    return SurveyNodeResponse.parseFrom(buffer).getKnownNodesList();
+  }
+
+  private static int computeChecksum(ByteBuffer bytes) {
+    CRC32C checksum = new CRC32C();
+    checksum.update(bytes);
+    return (int) checksum.getValue();
   }
 
   public List<ReplicaLocation> listNodes() {
@@ -67,7 +91,7 @@ public final class KnownNodes {
 
   private static List<ReplicaLocation> writeFile(Directory directory, List<ReplicaLocation> nodes)
       throws IOException {
-    byte[] content = SurveyNodeResponse.newBuilder().addAllKnownNodes(nodes).build().toByteArray();
+    byte[] content = encodeNodes(nodes);
     directory.delete(TEMPORARY_NAME);
     try (DiskFile file = directory.open(TEMPORARY_NAME, Directory.Mode.WRITE)) {
       file.write(0, ByteBuffer.wrap(content));

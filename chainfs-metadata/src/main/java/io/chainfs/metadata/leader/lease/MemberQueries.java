@@ -32,8 +32,9 @@ record MemberQueries(RecoveryContext context) {
 
   /** Completes with the member's visible length or its proof of a loss, or else with nothing. */
   CompletableFuture<Optional<ReplicaLength>> queryMember(BlockRecord block, ReplicaRecord replica) {
-    Node node = context.registry().getNode(replica);
-    if (!canQuery(replica)) {
+    // block may predate an earlier query, and the removal of this node.
+    Node node = context.registry().findNode(replica.getStorageId());
+    if (node == null || !canQuery(replica)) {
       return CompletableFuture.completedFuture(Optional.empty());
     }
     GetReplicaLengthRequest request = Blocks.createLossCheck(block, replica);
