@@ -8,6 +8,7 @@ import io.chainfs.protocol.message.Pipeline;
 import io.chainfs.simulation.cluster.ClusterOptions;
 import io.chainfs.simulation.cluster.Frames;
 import io.chainfs.simulation.cluster.StorageHost;
+import io.chainfs.testing.ExpectedFailure;
 import io.chainfs.transport.simulation.SimulatedFrame;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -65,10 +66,32 @@ class StandbyLinkScenarioTest extends Scenario {
     file.closeAndVerify();
   }
 
+  /**
+   * The block gets its standby after 2 s, so the first case has none and the second a ready one.
+   */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 6})
+  void lostSpareIsReplacedByAConnectedNode(int setupSeconds) {
+    crashSpare(80);
+    simulation.runFor(Duration.ofSeconds(setupSeconds));
+
+    assertChangeUsesExistingLinks(file, 0);
+  }
+
   @Test
-  void lostSpareIsReplacedByAConnectedNode() {
+  @ExpectedFailure("to match given predicate")
+  void newStandbyThatIsNoSpareHasItsLink() {
+    crashSpare(0);
+    simulation.runFor(Duration.ofMillis(2500));
+
+    assertChangeUsesExistingLinks(file, 0);
+  }
+
+  private void crashSpare(int otherLogCount) {
     List<ScenarioFile> logs =
-        IntStream.range(0, 80).mapToObj(index -> new ScenarioFile(cluster, "log" + index)).toList();
+        IntStream.range(0, otherLogCount)
+            .mapToObj(index -> new ScenarioFile(cluster, "log" + index))
+            .toList();
     logs.forEach(log -> log.writeAndFlush(100));
     CompletableFuture<SimulatedFrame> open =
         interceptOnce(frame -> frame.getType() == FrameType.OPEN_STREAM, frame -> {});
@@ -76,9 +99,6 @@ class StandbyLinkScenarioTest extends Scenario {
     Pipeline pipeline = Frames.parseControlMessage(open.join(), OpenStream.parser()).getPipeline();
     cluster.getHost(pipeline.getSpares(0).getAddress().split(":", -1)[0]).crash();
     logs.forEach(log -> log.writeAndFlush(100));
-    simulation.runFor(SETUP_DURATION);
-
-    assertChangeUsesExistingLinks(file, 0);
   }
 
   /** Returns the requests that opened the new chain. */
