@@ -8,7 +8,6 @@ import io.chainfs.protocol.message.Pipeline;
 import io.chainfs.simulation.cluster.ClusterOptions;
 import io.chainfs.simulation.cluster.Frames;
 import io.chainfs.simulation.cluster.StorageHost;
-import io.chainfs.testing.ExpectedFailure;
 import io.chainfs.transport.simulation.SimulatedFrame;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -66,11 +65,9 @@ class StandbyLinkScenarioTest extends Scenario {
     file.closeAndVerify();
   }
 
-  /**
-   * The block gets its standby after 2 s, so the first case has none and the second a ready one.
-   */
+  /** The block gets its standby after 2 s, so the cases precede, meet and follow that. */
   @ParameterizedTest
-  @ValueSource(ints = {1, 6})
+  @ValueSource(ints = {1, 2, 6})
   void lostSpareIsReplacedByAConnectedNode(int setupSeconds) {
     crashSpare(80);
     simulation.runFor(Duration.ofSeconds(setupSeconds));
@@ -79,7 +76,6 @@ class StandbyLinkScenarioTest extends Scenario {
   }
 
   @Test
-  @ExpectedFailure("to match given predicate")
   void newStandbyThatIsNoSpareHasItsLink() {
     crashSpare(0);
     simulation.runFor(Duration.ofMillis(2500));

@@ -5,7 +5,6 @@ import io.chainfs.protocol.message.ReplicaLocation;
 import io.chainfs.transport.EventLoop;
 import io.chainfs.transport.chain.ChainLinkPool;
 import java.time.Duration;
-import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -34,7 +33,7 @@ final class StandbyLink {
     caughtUpNanos = loop.nanoTime();
     if (needsLink && !Objects.equals(location, standby)) {
       close();
-      linkRelease = links.keepStandbyLinks(List.of(location), blockId, /* bulk= */ false);
+      linkRelease = links.connectStandbyLink(location, blockId);
     }
     standby = location;
   }

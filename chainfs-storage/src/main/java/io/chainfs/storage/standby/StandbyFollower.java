@@ -95,6 +95,9 @@ final class StandbyFollower implements ActiveReplica.Appender {
   /** Whether the latest response to the leader was READY. */
   private boolean reportedReady;
 
+  /** The members with which this standby has caught up, until that is all of them. */
+  private int visitedCount;
+
   private long roundStartNanos;
   private long successNanos;
   private long caughtUpNanos;
@@ -348,7 +351,13 @@ final class StandbyFollower implements ActiveReplica.Appender {
       intervalNanos =
           (previousLagBytes - lagBytes) * 1_000_000_000L / request.getCopyBytesPerSecond();
     } else {
-      intervalNanos = state == State.READY ? computeIntervalNanos() : RETRY_DELAY.toNanos();
+      boolean growthKnown = state == State.READY && visitedCount == members.size();
+      visitedCount = Math.min(visitedCount + 1, members.size());
+      // A member opens its link to the standby at the first read, so the first rotation is quick.
+      intervalNanos =
+          visitedCount < members.size()
+              ? 0
+              : growthKnown ? computeIntervalNanos() : RETRY_DELAY.toNanos();
       caughtUpNanos = nowNanos;
       // The rotation spreads the load, and keeps a connection to each source of a promotion. A new
       // standby copies from the head, because later members may be former standbys without a cache.

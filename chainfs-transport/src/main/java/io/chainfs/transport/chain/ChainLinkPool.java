@@ -92,8 +92,15 @@ public final class ChainLinkPool {
         request.getBulk());
   }
 
-  /** Keeps links for a block to {@code locations} until the result has run. It must run once. */
-  public Runnable keepStandbyLinks(List<ReplicaLocation> locations, long blockId, boolean bulk) {
+  /** Opens a link for a block now, and keeps it until the result has run. It must run once. */
+  public Runnable connectStandbyLink(ReplicaLocation location, long blockId) {
+    Runnable release = keepStandbyLinks(List.of(location), blockId, /* bulk= */ false);
+    getPeer(location, Shards.getShardAddress(location, blockId), /* bulk= */ false)
+        .connectStandbyLinks();
+    return release;
+  }
+
+  private Runnable keepStandbyLinks(List<ReplicaLocation> locations, long blockId, boolean bulk) {
     List<Peer> standbyPeers = new ArrayList<>(2);
     for (ReplicaLocation location : locations) {
       Peer peer = getPeer(location, Shards.getShardAddress(location, blockId), bulk);
