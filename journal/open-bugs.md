@@ -30,3 +30,4 @@ The stalls that only the record of 0.5.0 admits are unexamined, apart from [an i
 - `FileDeletionQueue` has no bound of its own, and nobody has measured its backlog. A `concat` or an atomic append can still make a snapshot retain blocks that it never contained.
 - A client that cannot store its revocations accepts a revoked server after a restart with an older list. The metric of missing blocks omits snapshots. Downtime of the whole group delays the expiry of files with explicit times.
 - `OverloadScenarioTest.greedyClientGetsTheSpareCapacityAndKeepsQueuesShort` is near its limit: one more byte per journal outline gave 14.4 ms against 13.7.
+- Two processes that share a TLS directory merge their stored revocations without a lock, so one can drop the other's. A restore advances the retention clock to the upper median, which is wrong if half of the clocks are fast.
