@@ -11,3 +11,5 @@
 **Test.** `MountDurabilityIT.fileIsNeverAbsentWhileItsDirectoryMovesAwayAndBack` failed before.
 
 **Cost.** The leader resolves one more path per lookup; not timed.
+
+`MethodPoliciesTest` then showed that the parent's path was missing from the scope of `GetStatus`, so a failed condition could reveal a deletion before its fence. It is in that scope now.

@@ -127,7 +127,12 @@ public final class MethodPolicies {
           declareNamespaceMethod(
               NamespaceMethods.GET_USAGE, NONE, forSubtree(GetUsageRequest::getPath)),
           declareNamespaceMethod(
-              NamespaceMethods.GET_STATUS, NONE, forSubtree(PathRequest::getPath).withDepth(0)),
+              NamespaceMethods.GET_STATUS,
+              NONE,
+              forSubtrees(
+                      (PathRequest request) ->
+                          List.of(request.getPath(), request.getParent().getPath()))
+                  .withDepth(0)),
           declareNamespaceMethod(
               NamespaceMethods.LIST_DIRECTORY,
               NONE,
