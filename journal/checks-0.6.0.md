@@ -92,3 +92,6 @@ That includes the revocations by heartbeat, `put` with inotify, the operators' r
 The check of the level for private ACLs has a script but no test. The tests of the stored revocations, of `admin status` and of the memory budget were not seen to fail without their fixes.
 
 The scripts of HANG-22, 27 and 30 held once each after their fixes: one with 8,000 chains instead of its default, and one with a doubled time limit. Those of HANG-20, 26, 28 and 29 were not rerun.
+
+`.ci/run` took 46 minutes on 5ae2f584, and continued after failures. Its only one was `MethodPoliciesTest`, which 853220f6 fixes. The other later change of the product opens a new standby's links at once.
+The whole simulator passed with that change. On 853220f6, so did the unit tests of storage, transport and the method policies, `PromisesIT`, `ChaosCommandIT`, `MountDurabilityIT` and `MountMoveIT`. No full run followed.

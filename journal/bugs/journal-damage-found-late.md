@@ -34,4 +34,4 @@
 - **Limits.** A damaged record header also costs the earlier records of its extent, up to 256 KiB. An open replica whose partial last chunk is damaged still drops that chunk when it is relocated.
 
 A model tester then lost a node's open replicas with one zeroed page: outlines began only after the registration, so the first batches of each start had none.
-A store whose format is raised now has them from its start, and any other takes a checkpoint when they begin. `batchesHaveOutlinesFromTheStartOfARaisedStore` and `batchesWithoutOutlinesLeaveTheReplayRange` failed without that.
+A store whose format is raised now has them from its start, and any other takes a checkpoint when they begin. `batchesHaveOutlinesFromTheStartOfARaisedStore` and `batchesWithoutOutlinesLeaveTheReplayRange` failed without that. The tester's script holds on 853220f6.

@@ -13,4 +13,4 @@
 An administrator can create a key for that user, or wait for `upload.retention`.
 
 A model tester then showed that a multipart upload between two parts has no staged file, so its directory is still removed. If another upload recreates that as public, the completion puts its file there.
-The completion now restricts the file to its owner if a directory of `private_depths` exists and is no longer private, which a deliberate `chmod` during the upload causes too. `completionInADirectoryThatIsNoLongerPrivateGivesAPrivateFile` failed before. The script was not rerun.
+The completion now restricts the file to its owner if a directory of `private_depths` exists and is no longer private, which a deliberate `chmod` during the upload causes too. `completionInADirectoryThatIsNoLongerPrivateGivesAPrivateFile` failed before. The tester's script holds on 853220f6.
